@@ -33,6 +33,9 @@ in 4 times the lowest set bit of n passes. The three changes of the third row we
 their baseline (2.9 before) and write 2.7 GB. A program with tracing and metrics takes 2.9 times (3.7 before), and its own start-up was not separated. Only discarding
 removes that, and it needs proof that nothing can reach the memory. Beyond 12,000 large blocks, the rest are written whole, to spare the kernel's mappings.
 
+**Stacks.** A kill unmapped each thread's stack below its frames, and its successor mapped and protected a new one. Each mapping now has 512 KiB of spare room, and the next stack starts below the dead frames
+without a system call. 10,000 restarts with 8 threads each took 960 ns per delivery (820-1,100) instead of 2,090 (2,000-2,170), in two alternating rounds.
+
 ## Counting allocators
 
 Each allocation and free made five B-tree operations. A vector by process and one hash table replace them: 2.2 times the baseline before, and 1.4 and 1.7 in two

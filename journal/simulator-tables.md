@@ -14,8 +14,18 @@ Peak resident memory of a quick build, with 20,000 and 100,000 repetitions of on
 With 10,000 and 100,000 restarts of 100 hosts, each restart of `add_host` leaves 2.0 KiB, and each of `add_process` 10.8 KiB. The difference is probably the frames of its
 blocked main thread, which must stay because a list of the test can link to them.
 
-**Open.** None of the three was fixed. A runtime's state stays for its handles, and the tables of incarnations are indexed by a number that is never reused. A million
-runtimes or restarts would reach the default limit, and the error would name the simulator. Dead frames could move to the swap files.
+| What grew | Change | Now |
+| --- | --- | --- |
+| The name of each thread, which a handle can outlive | The handle shares it with the process's table, which forgets it at the thread's end. The facade's `Thread` is no longer one word | Nothing |
+| A dropped runtime | The process's next runtime takes over its entry once no handle is left. The identifier has a generation of 7 bits, so an old socket still finds its owner, and that its runtime is closed | One entry per 128 runtimes |
+| Each `try_clone` of a socket that stays open | A closed number is forgotten, unless an epoll instance has registered it | Nothing |
+| The runtimes of a dead process | Their state is dropped with its tasks | A restart of `add_process` with a runtime leaves under 640 bytes instead of 1,516 |
+| The frames of a killed thread, two pages | The next stack starts 1 KiB below them, in the same mapping | Their own size |
+
+200,000 runtimes peaked at 14 MiB instead of 214, and 200,000 named threads at 10 MiB instead of 29. `table_growth.rs` has a test for each row but the last, and the first only for a runtime's threads.
+
+**Open.** A restart of `add_host` still leaves 365 bytes, with the record of its fault and the spare capacity of the vectors: the incarnation, its queue and its lifetime, and an entry per runtime. Reusing them needs
+a generation in `IncarnationId`, and a comparison wherever the executor indexes by it. Dead frames stay resident.
 
 ## A limit per host
 

@@ -34,10 +34,39 @@ The last two changes together gave the two channel cases 1.48x and 1.60x, and th
 
 The aim was twice the first row, and only one thread meets it. A thread per session did not gain: the polls that it lost were those with a warm cache.
 
+## A second round
+
+About 120 idioms, each a loop of one operation in ten hosts, showed costs that the relay did not have. Quick builds, one run each on a busy machine:
+
+| Cause | Change | Operation | Before | After |
+| --- | --- | --- | --- | --- |
+| Each wait for a mutex, and each park in async code, unwound the stack in case the run stalled there | At a stall, the reported thread resumes only to record its stack | A job for 8 threads that share a receiver | 9.8 µs | 1.9 µs |
+| | | `futures::executor::block_on` of a task | 6.9 µs | 1.8 µs |
+| Each blocking call edited a B-tree of its process in case a signal interrupted it, and its context was copied four times. No cold stack was prefetched in time | A table by task slot, which a signal scans. One swap of the context. The prefetch with the task | A sleep among 5,000 threads | 3.9 µs | 1.9 µs |
+| Also, a receive tried its socket three times before it waited | Once | A round trip with a thread at each end, of 500 | 12.4 µs | 6.9 µs |
+| An idle worker woke every task that waited for one | It wakes a few | A blocking poll among 2,000 tasks of 4 workers | 360 µs | 6.0 µs |
+| A dropped runtime woke every task of its process | It wakes those that have used it | A runtime beside 5,000 tasks | 310 µs | 2.5 µs |
+
+**The herd.** A pool with up to 16 waiters still wakes all. Of more, it wakes two random ones, and so does each later poll of its process while the thread stays idle. Those two can be
+dropped without a poll, so the idle executor wakes the rest. The order among the waiters stays uniformly random, but a task that has just been woken now competes with a few of them and not with all.
+A closed runtime wakes the up to 8 tasks that have polled its timers and sockets. With more, or with a foreign waker, it wakes the whole process as before.
+
+**Yields.** Call n of `yield_now` since a thread last waited switches with probability 1/n, and one of 16 always does. The first one is as before, and every order remains possible. Skipping all yields in
+dependencies was not built, because nothing but a path tells a backoff from a test's own yield. The count of skipped calls had passed from one host's poll to the next host's; it now belongs to one poll.
+16 receivers of a crossbeam channel now take 2.8 polls per delivery instead of 3.9. The gain in time was within the noise there, and for rayon.
+
+**Stacks.** The earlier prefetch had failed because it looked only at the current process. A prefetch that misses the TLB waits for the walk of the page table, 9% of a thread per session. Starting those
+walks together, when the woken tasks are distributed, left 7%. With the thread-locals, which the switch compares, the second step gave that case 1.19x and 64 readers 1.09x, within the ranges of two rounds.
+
+**Descriptors** had four hash tables, and a blocking call made about fifteen probes. They now have two and a slab. That was not timed by itself.
+
+[production-cliffs.md](production-cliffs.md) has the final figures.
+
 ## Open work
 
-- With many threads, a quarter of the time is the first touch of a cold stack and of thread-locals. Prefetching the stacks of the next four queued tasks at each
-  resumption gained nothing: 1.03x with a thread per session, 1.00x for 16 receivers of a channel and 0.97x for 16 readers, all within the ranges of 3 rounds. Its commit is
-  "Prefetch the stacks of the next threads". Page table misses are the next suspect, because stacks are 8 MiB apart.
-- A blocking receive tries the socket three times before it waits, and looks up its descriptor several times.
-- Among 16 receivers of a channel, each yield still switches, because another one is spinning too.
+- A thread's stack is a page of its own in a page table of its own, so each resumption among thousands misses the TLB. Only small stacks could share a huge page.
+- A resumption makes three switches of the thread pointer: to the process's worker, to the thread, and back. The table of suspensions has the thread, so one would do.
+- A receive with a timeout parses `SO_RCVTIMEO` from a B-tree each time (3%). The futex table is a B-tree too, 12% of 16 receivers of a channel.
+- A process with thousands of blocked polls scans its workers at each: 9 µs with 4,000.
+- A runtime with thread hooks scans its workers for a free one at each poll: 12 µs with 300 calls of `block_in_place` in progress, and 3 µs with 30.
+- A datagram still wakes every task in `recv` of its socket, as in tokio.
