@@ -50,6 +50,7 @@ fn add_clients(sim: &mut Sim, size: Size, mut add_client: impl FnMut(&mut Sim, S
     let (client_count, session_count) = (size.client_count.div_ceil(divisor), size.session_count / divisor);
     let packet_count = get_duration(sim).div_duration_f64(interval) as u32;
     sim.virtualize_std();
+    sim.isolate_statics("cliffs::FINISHED_SESSION_COUNT");
     sim.set_link("*", "*", create_link());
     let servers = Vec::from_iter(list_server_names().map(|name| SocketAddr::new(sim.get_host_address(&name), PORT)));
     let create_session =
