@@ -38,6 +38,8 @@ arguments, `with_host`, and an allocator, whose calls the optimizer can remove. 
 | A kill would leak the poll, which cannot return `Pending` here | The preempted polls, and those that wait for their locks, finish first. That is a kill a few microseconds later |
 | The manual promises that no task runs between a trigger and a fault without delay | A host that can still fire such a trigger of the set-up function is not preempted. A profile's triggers cannot count, because its saved schedule must give the same hash |
 | A spin lock | A poll with repeated samples, spin hints or failed `try_lock` calls yields to the preempted threads, at growing intervals. 1,024 polls at one instant wake the descheduled ones |
+| A log argument that only a replay evaluates waits for the lock of a preempted thread | The replay omits the statements of that process meanwhile |
+| The only worker is preempted, and a timer that it has missed wakes a foreign waker | No preemption while a wake is deferred |
 | A kill resumes a descheduled poll on a host whose clock has stopped | A pause or suspension first lets such polls finish |
 
 **Wrong guesses.** A test with triggered kills and a channel that must close failed in 26 of 100 seeds: a poll that had been woken from a lock's futex was no longer counted as preempted.

@@ -38,6 +38,9 @@ pub fn handle_preemption_point(index: usize, site: &'static Location<'static>, a
         deschedule_thread(Some(site), rng);
     } else if is_preempted {
         record_preemption(Some(site), 0);
+        if lock_count > 0 {
+            with_world(|world| world.executor.record_preempted_lock());
+        }
         yield_in_state(ThreadState::Switched);
     }
 }
@@ -69,6 +72,11 @@ fn find_held_locks() -> Option<(usize, usize)> {
     with_world(|world| world.executor.find_held_locks()).filter(|_| can_wait() && !std::thread::panicking())
 }
 
+/// Whether code that cannot wait, such as a log argument that is only printed, could find a lock held by a preempted thread.
+pub fn may_have_preempted_lock() -> bool {
+    with_idle_world(|world| world.executor.may_have_preempted_lock()) == Some(true)
+}
+
 /// Counts an iteration of what may be a spin loop. After many, the preempted threads of the process continue.
 pub fn handle_spin() {
     if matches!(count_spin(false), Spin::Due) {
@@ -79,7 +87,8 @@ pub fn handle_spin() {
 #[inline]
 fn count_spin(is_sample: bool) -> Spin {
     let count_spin = |World { executor, timeline, .. }: &mut World| {
-        executor.has_preemption_points().then(|| executor.count_spin(timeline.counters.poll_count, is_sample))
+        (executor.has_preempted_thread() && executor.has_preemption_points())
+            .then(|| executor.count_spin(timeline.counters.poll_count, is_sample))
     };
     with_idle_world(count_spin).flatten().unwrap_or(Spin::Unlikely)
 }

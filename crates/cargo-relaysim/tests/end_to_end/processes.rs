@@ -86,7 +86,7 @@ fn check_preempted_runs(project: &Project, verdicts: &[Value]) {
     let arguments = ["races::run_of_busy_hosts_fails", &format!("--seeds={}", verdict["seed"]), "--shards=3"];
     assert_eq!(project.run_campaign(&arguments).parse_verdicts()[0]["trace_hash"], verdict["trace_hash"]);
     let replay = project.run_relaysim(&["replay", verdict["bundle"].as_str().unwrap(), "--log=debug"]);
-    replay.assert_exit_code(0).assert_contains("the count was 0");
+    replay.assert_exit_code(0).assert_contains("the count was 0").assert_contains("a preempted thread holds a lock");
 
     let bundle = find_failure("races::update_of_an_atomic_fails_by_seed")["bundle"].as_str().unwrap();
     let line_index = include_str!("sources/processes/races.rs").lines().position(|line| line.contains("counter.store"));

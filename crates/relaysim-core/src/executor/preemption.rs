@@ -45,6 +45,8 @@ pub(crate) struct ProcessPreemption {
     pub(crate) wake_count: u64,
     /// The latest instant at which one of its threads was [`ThreadState::Switched`].
     switch_ns: Option<u64>,
+    /// The latest instant at which such a thread held a lock.
+    held_lock_ns: Option<u64>,
     /// What the yields since its latest preemption have added to [`MIN_SPIN_INTERVAL`].
     spin_backoff: u16,
 }
@@ -64,6 +66,8 @@ pub(crate) struct Preemption {
     lock_count: u64,
     /// The instant at which a poll was last preempted.
     preemption_ns: Option<u64>,
+    /// At least the number of threads that are neither running nor [`ThreadState::Blocked`].
+    pub(super) thread_count: usize,
     /// The number of threads that are [`ThreadState::Switched`].
     switched_count: usize,
     /// The pending triggers of the set-up function that each host can fire, and whose faults precede any other poll.
@@ -156,7 +160,9 @@ impl Executor {
     /// Whether the running thread can be preempted at a point, and another one of its process can run meanwhile.
     pub(crate) fn can_switch_thread(&mut self) -> bool {
         let owner = self.current_incarnation;
+        // A deferred wake can be one of the runtime's driver, which only the running thread can have.
         if !self.run_queue.may_have_current_entry()
+            || !self.deferred_calls.is_empty()
             || self.is_interrupted
             || self.preemption.immediate_trigger_counts.get(&self.get_current_host()).is_some_and(|&count| count > 0)
             || self.get_current_owner() != owner
@@ -186,6 +192,7 @@ impl Executor {
     pub(crate) fn can_deschedule_thread(&mut self) -> bool {
         self.get_max_preemption_delay_ns() > 0
             && !self.is_interrupted
+            && self.deferred_calls.is_empty()
             && self.get_current_owner() == self.current_incarnation
             && self.current_task.is_some_and(|task| !self.get_affinity(task).is_pinned())
             && self.get_current_process().threads.suspended.len() < MAX_PARALLEL_POLLS
@@ -222,14 +229,28 @@ impl Executor {
     }
 
     /// Whether a thread of the current process is preempted, or waits for one that is.
-    fn has_preempted_thread(&self) -> bool {
-        !self.has_idle_thread(ThreadPool::Preempted) || !self.has_idle_thread(ThreadPool::Descheduled)
+    #[inline]
+    pub(crate) fn has_preempted_thread(&self) -> bool {
+        self.preemption.thread_count > 0
+            && !(self.has_idle_thread(ThreadPool::Preempted) && self.has_idle_thread(ThreadPool::Descheduled))
     }
 
-    /// Counts a sample, or else a spin hint, of the poll with the number `poll_count`.
+    /// Precedes the preemption of a thread that holds a lock.
+    pub(crate) fn record_preempted_lock(&mut self) {
+        self.get_current_process().preemption.held_lock_ns = Some(self.instant_ns);
+    }
+
+    /// Whether a preempted thread of the current process, or one that has waited for it, may hold a lock.
+    pub(crate) fn may_have_preempted_lock(&self) -> bool {
+        let process = self.find_process(self.current_incarnation);
+        process.is_some_and(|process| process.preemption.held_lock_ns == Some(self.instant_ns))
+            && !self.has_idle_thread(ThreadPool::Preempted)
+    }
+
+    /// Counts a sample, or else a spin hint, of the poll with the number `poll_count`. Its process has a preempted thread.
     pub(crate) fn count_spin(&mut self, poll_count: u64, is_sample: bool) -> Spin {
         // Only the spins of a thread that can be suspended occur in every execution of a seed.
-        if !self.has_preempted_thread() || self.hooks.can_suspend_stack.is_some_and(|can_suspend| !can_suspend()) {
+        if self.hooks.can_suspend_stack.is_some_and(|can_suspend| !can_suspend()) {
             return Spin::Unlikely;
         }
         let interval = MIN_SPIN_INTERVAL.saturating_add(self.get_current_process().preemption.spin_backoff);
@@ -343,6 +364,7 @@ impl Executor {
 
     /// Follows the resumption of the thread of `task` from `state`.
     pub(super) fn finish_preemption(&mut self, task: TaskKey, state: ThreadState) {
+        self.preemption.thread_count -= 1;
         self.preemption.urgent_tasks.retain(|&other| other != task);
         self.preemption.contending_tasks.retain(|&other| other != task);
         if state == ThreadState::Cancelled {
@@ -364,6 +386,7 @@ impl Executor {
             if let Some(thread) = self.find_thread(task) {
                 thread.state = ThreadState::Blocked;
                 let pools = std::mem::take(&mut thread.preemption_pools);
+                self.preemption.thread_count -= 1;
                 pools.iter().for_each(|&pool| self.release_pool(self.slots[task.index()].owner, pool));
             }
         }

@@ -278,6 +278,7 @@ impl Executor {
             _ => &[ThreadPool::Preempted, ThreadPool::Pinned],
         };
         preemption_pools.iter().for_each(|&pool| self.occupy_pool(owner, pool));
+        self.preemption.thread_count += usize::from(state != ThreadState::Blocked);
         if preemption_pools.contains(&ThreadPool::Preempted) {
             self.record_preemption(task, state);
         }

@@ -2,6 +2,7 @@
 //! markers.
 
 use super::{log, output};
+use relaysim_core::preemption_points::may_have_preempted_lock;
 use relaysim_core::process;
 use relaysim_format::protocol::Frame;
 use relaysim_format::{LogFilter, SpanKind};
@@ -134,6 +135,13 @@ impl Observer for LogObserver {
         let find_level = |host: &str| state.filter.find_level(site.target, host, time_ns);
         let is_selected = site.verbosity <= process::with_host_name(find_level).unwrap_or_else(|| find_level("")) as u8
             && state.admit_site(site);
+        if is_selected && may_have_preempted_lock() {
+            // An argument could wait for that lock, which would change the run.
+            if !site.is_span {
+                log::write_event(&format!("{}:{} omitted: a preempted thread holds a lock\n", site.file, site.line));
+            }
+            return false;
+        }
         if is_selected {
             state.seed_arguments(site);
         }

@@ -317,7 +317,7 @@ fn time_between_two_reads_of_tokio_fails(sim: &mut Sim) {
     sim.schedule_fault(Duration::ZERO, Fault::preempt("server", 5 * MILLISECOND, SECOND));
 }
 
-/// Only a replay with `--log` evaluates the statement's argument, whose lock must not count as a preemption point.
+/// Only a replay with `--log` evaluates the statements' arguments, whose locks must neither count as points nor wait.
 #[relaysim::test]
 fn run_of_busy_hosts_fails(sim: &mut Sim) {
     for host_index in 0..3 {
@@ -327,6 +327,8 @@ fn run_of_busy_hosts_fails(sim: &mut Sim) {
                     for _ in 0..50 {
                         log::debug!("the count was {}", increment_mutex(&Mutex::new(0)));
                         increment_mutex(&counter);
+                        log::debug!("the count is {}", *counter.lock().unwrap());
+                        drop(counter.lock().map(|_guard| increment_atomic(&AtomicU64::new(0))));
                         sleep(MILLISECOND).await;
                     }
                 });
