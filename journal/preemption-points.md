@@ -59,6 +59,13 @@ Failing seeds of 200, with only the set-up changed. Each fix passes 2,000 seeds.
 | A clock read before an atomic load | `FaultType::Preempt` added to the profile | 0 | 140 |
 | Decryption in a receive loop | `set_iteration_cost`, so that its 256 iterations take 5 ms | 0 | 200 |
 
+`relay-chain`, `udp-system` and `tcp-system` pass 1,000 new seeds each. Failing seeds of 200 for planted bugs, with preemption and with `set_core_count("*", 1)`:
+
+| System | With | Without |
+| --- | --- | --- |
+| `udp-system`: `pinned_address`, `wall_clock_heartbeat`, `reused_channel`, `cached_lookup_failure`, `stale_drain` | 84, 36, 163, 54, 0 | The same |
+| `tcp-system`: `early_acknowledgement`, `negative_latency`, `fatal_lookup`, `reused_request_id` | 90, 105, 85, 42 | 88, 100, 78, 50 |
+
 ## Cost of the points
 
 `--release`, against the commit before. `locks` is a UDP echo on 40 relays for 5,000 sessions, with 5 locks, 4 atomic operations and a clock read per request and little else.
