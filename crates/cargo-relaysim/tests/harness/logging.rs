@@ -31,6 +31,10 @@ fn a_log_argument_that_changes_the_run_is_named() {
     assert_replay(&directory, &["--log=trace"], 0, &[&expected, "replay matched the record"]);
     let output = run_command(&directory, &["trace", BUNDLE_PATH, "--log=trace"], 3);
     assert!(output.contains("a replay without events and logs matches"), "{output}");
+
+    let mut request = create_maps_request();
+    request.spec.shard_count = 2.try_into().unwrap();
+    assert_replay(&record_bundle(request).0, &["--log=trace"], 0, &[&expected, "replay matched the record"]);
 }
 
 pub fn list_lines<'a>(execution: &'a Execution, host: &str) -> Vec<&'a str> {
