@@ -96,6 +96,9 @@ pub(super) fn kill_process(host: HostId) {
         let failure = Failure::new(FailureKind::Unsupported, "a process ended while with_host waited inside it");
         end_run(failure.with_help("use `try_lock` inside with_host, and wait outside it").into());
     }
+    if let Some(failure) = with_world(|world| crate::sim::find_final_memory_excess(world, host)) {
+        end_run(failure.into());
+    }
     let futures = with_world(|World { timeline, executor, network, hosts, .. }| {
         hosts.end_incarnation(timeline, executor, network, host)
     });

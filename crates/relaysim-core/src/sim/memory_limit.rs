@@ -4,6 +4,7 @@
 
 use super::Sim;
 use crate::duration::to_nanoseconds;
+use crate::executor::IncarnationId;
 use crate::host::{MemoryLimit, ProcessChange};
 use crate::outcome::fail_run;
 use crate::task::{Affinity, spawn_boxed};
@@ -28,7 +29,8 @@ const KILL_MARKER: &str = "process killed at its memory limit";
 impl Sim {
     /// Limits the memory of each host that matches `hosts`. The last matching call applies.
     ///
-    /// Every 100 ms, the peak of the process's heap since the previous check is added to the bytes in the host's socket buffers.
+    /// Every 100 ms and when the process ends, the peak of its heap since the previous check is added to the bytes in the
+    /// host's socket buffers.
     #[track_caller]
     pub fn set_host_memory_limit(&mut self, hosts: impl Into<String>, limit: MemoryLimit) {
         let hosts = hosts.into();
@@ -70,6 +72,18 @@ pub(crate) fn enforce_memory_limit(host: HostId) {
         });
     };
     spawn_boxed(Box::pin(check_usage), limit.location, Affinity::Parallel);
+}
+
+/// Returns the failure of a process of `host` that is about to end, and has exceeded its limit since the previous check.
+pub(crate) fn find_final_memory_excess(world: &World, host_id: HostId) -> Option<Failure> {
+    let host = world.hosts.get_host(host_id);
+    let limit = *host.memory_limit.as_deref()?;
+    if limit.restart_delay.is_some() || host.incarnation == IncarnationId::NONE || world.summary.is_some() {
+        return None;
+    }
+    let [heap_bytes, buffer_bytes] = measure_usage(world, host_id);
+    (heap_bytes + buffer_bytes > limit.limit_bytes)
+        .then(|| describe_excess(&host.name, limit, heap_bytes, buffer_bytes))
 }
 
 /// Returns the peak of the process's heap since the previous call, and the bytes in the socket buffers.

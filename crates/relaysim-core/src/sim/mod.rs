@@ -25,7 +25,7 @@ pub(crate) use invariant::{
     check_host, check_invariants, describe_wrong_copy, list_repetitions, repeat_final_checks, start_repetition,
 };
 pub use marker::{get_watched_verbosity, has_span_markers, observe_log_message, observe_span, reach_marker};
-pub(crate) use memory_limit::enforce_memory_limit;
+pub(crate) use memory_limit::{enforce_memory_limit, find_final_memory_excess};
 pub(crate) use monitor::deliver_value;
 pub use monitor::{Monitor, ValueSource};
 pub use program::{Program, ProgramEntry, exit_program};
