@@ -50,8 +50,6 @@ pub(super) struct Exchange {
     outboxes: Vec<Outbox>,
     /// The addresses that had been interned when the shards were assigned.
     common_address_count: u32,
-    /// The end of the part of the next export's buffer that has been prefetched.
-    prefetch_address: usize,
     /// The first use of a feature that hosts of different shards cannot share.
     conflict: Option<String>,
 }
@@ -67,10 +65,8 @@ impl Exchange {
         }
     }
 
-    #[inline(never)]
+    #[inline]
     pub(super) fn add_arrival(&mut self, shard: u8, arrival: Arrival) {
-        let line_count = 1 + usize::from(arrival.packet.length).div_ceil(RECORD_ALIGNMENT);
-        prefetch_for_writing(&mut self.prefetch_address, line_count);
         self.outboxes[usize::from(shard)].arrivals.push(arrival);
     }
 
@@ -78,32 +74,6 @@ impl Exchange {
         let outboxes =
             self.outboxes.iter_mut().enumerate().filter(|&(shard, _)| shard != usize::from(self.local_shard));
         outboxes.for_each(|(_, outbox)| outbox.announcements.push((tick, announcement)));
-    }
-}
-
-/// Takes `line_count` lines at `address` from the caches of their last readers while the hosts run, and advances it.
-///
-/// The address depends on the number of rounds, so it must not stay in a register of the code under test.
-#[inline(always)]
-#[cfg_attr(not(target_arch = "x86_64"), expect(unused_variables))]
-fn prefetch_for_writing(address: &mut usize, line_count: usize) {
-    // SAFETY: a prefetch never faults, and only `address` is written.
-    #[cfg(target_arch = "x86_64")]
-    unsafe {
-        std::arch::asm!(
-            "mov {line}, [{address}]",
-            "2: prefetchw [{line}]",
-            "add {line}, {size}",
-            "dec {count}",
-            "jg 2b",
-            "mov [{address}], {line}",
-            "xor {line:e}, {line:e}",
-            address = in(reg) address,
-            count = inout(reg) line_count => _,
-            line = out(reg) _,
-            size = const CACHE_LINE_SIZE,
-            options(nostack),
-        );
     }
 }
 
@@ -150,20 +120,13 @@ impl Network {
         self.interfaces.iter_mut().zip(host_shards).for_each(|(interface, &shard)| interface.shard = shard);
         let last_shard = host_shards.iter().copied().fold(local_shard, u8::max);
         let outboxes = (0..=last_shard).map(|_| Outbox::default()).collect();
-        self.exchange =
-            Exchange { local_shard, outboxes, common_address_count: self.addresses.len(), ..Exchange::default() };
+        self.exchange = Exchange { local_shard, outboxes, common_address_count: self.addresses.len(), conflict: None };
     }
 
     /// Describes a use, since the previous call, of a feature that needs all hosts in one shard.
     #[inline]
     pub(crate) fn take_shard_conflict(&mut self) -> Option<String> {
         self.exchange.conflict.take()
-    }
-
-    /// The next export will write one line of headers at `address`, and then its batches.
-    pub(crate) fn start_exports(&mut self, address: usize) {
-        self.exchange.prefetch_address = address;
-        prefetch_for_writing(&mut self.exchange.prefetch_address, 1);
     }
 
     /// Moves everything that waits for `shard` to `buffer`. Returns the length of the batch, and the first tick at which

@@ -15,7 +15,6 @@ use crate::fault::FaultObservation;
 use crate::network::Network;
 use crate::timeline::Timeline;
 use relaysim_model::{ShardCount, ShardPhase};
-use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use std::mem::MaybeUninit;
 
 /// Two cache lines, because the processor fetches them in pairs.
@@ -24,8 +23,6 @@ const STATUS_TABLE_SIZE: usize = 1 << 16;
 /// The table has a word per shard: 0, `FOLLOWER`, or the round for which it sleeps as `encode_round` returns it.
 const SLEEPER_TABLE_OFFSET: usize = ShardCount::MAX.get() * STATUS_SIZE;
 const BATCH_ALIGNMENT: usize = 64;
-/// An import prefetches the rest of a batch while it copies these lines.
-const PREFETCHED_LINE_COUNT: usize = 16;
 const MAX_ARENA_SIZE: usize = 1 << 30;
 /// The `published_count` of a shard that has ended.
 const ENDED: u64 = u64::MAX;
@@ -303,8 +300,7 @@ impl Exchange {
             self.wait_until_ready(encode_round(round), &|| self.is_round_ready(round));
         }
         for shard in 0..self.get_shard_count() {
-            // One round early, so that `prefetch_round` knows whether the next is complete.
-            if self.known_counts[shard] <= round + 1 {
+            if self.known_counts[shard] <= round {
                 let count = self.read_published_count(shard);
                 order_accesses();
                 // SAFETY: the status is mapped, and a shard writes the word before `ENDED`.
@@ -313,30 +309,7 @@ impl Exchange {
                 self.known_counts[shard] = if count == ENDED { read_final_count() } else { count };
             }
         }
-        for (shard, &count) in self.known_counts.iter().enumerate() {
-            (round..count.min(round + 2)).for_each(|round| prefetch_lines(self.locate_arena(shard, round), 1));
-        }
         self.known_counts.iter().all(|&count| count > round)
-    }
-
-    /// Starts to load what the wait for `round` and its import will read, so that the cache misses overlap.
-    ///
-    /// It omits the arenas that are not known to be complete, because their writers would lose those lines.
-    pub(super) fn prefetch_round(&self, round: u64) {
-        for (source, &count) in self.known_counts.iter().enumerate().filter(|&(source, _)| source != self.index) {
-            if count <= round + 1 {
-                prefetch_lines(self.locate_status(source), 1);
-            }
-            if count > round {
-                let batch = self.read_arena(source, round, self.index).1;
-                prefetch_lines(batch, (batch.len() / CACHE_LINE_SIZE).min(PREFETCHED_LINE_COUNT));
-            }
-        }
-    }
-
-    /// Returns the address at which the next [`Self::write_batches`] starts. No shard reads that arena any longer.
-    pub(super) fn get_write_address(&self) -> usize {
-        self.locate_arena(self.index, self.published_count).addr()
     }
 
     /// Returns what `source` has written for `destination` in the round for which [`Self::wait_for_round`] last returned true.
@@ -370,7 +343,6 @@ impl Exchange {
 
     /// Passes the packets of `round` to `network`, in the order of their shards.
     pub(super) fn import_packets(&self, round: u64, timeline: &mut Timeline, network: &mut Network) {
-        self.prefetch_round(round);
         for source in (0..self.get_shard_count()).filter(|&source| source != self.index) {
             // SAFETY: `source` has exported the batch for this shard.
             unsafe { network.import_packets(timeline, self.read_arena(source, round, self.index).1) };

@@ -168,8 +168,6 @@ impl Shard {
         next_tick: u64,
     ) -> Result<(), String> {
         self.runtime.set_phase(ShardPhase::Exchanging);
-        let next_import = (self.exchange.get_published_count() + 1).checked_sub(self.epochs.get_delay());
-        next_import.inspect(|&round| self.exchange.prefetch_round(round));
         let first_cause = self.fault_observations.iter().find(|observation| observation.can_start_fault());
         let mut arrival_tick =
             first_cause.map_or(u64::MAX, |observation| observation.tick + self.lookahead).min(value_tick);
@@ -233,7 +231,6 @@ impl Shard {
 
     /// Imports the batches of the round that has started. Call it on the side stack.
     pub(crate) fn import_batches(&self, timeline: &mut Timeline, network: &mut Network) {
-        network.start_exports(self.exchange.get_write_address());
         self.get_imported_round().inspect(|&round| self.exchange.import_packets(round, timeline, network));
         self.runtime.set_phase(ShardPhase::Computing);
     }
