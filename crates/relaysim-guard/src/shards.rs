@@ -3,35 +3,17 @@
 //! A shard inherits every layer of the guard. Its standard output is a pipe to the supervisor, and it dies with that.
 
 use crate::memory::address_space::{SHARD_MEMORY, map_shared_range};
+use crate::shard_phases;
 use crate::snapshot::exit_with_parent;
 use crate::sys::kernel::{self, call_kernel};
 use crate::sys::stdio::{ABANDONED_EXIT_CODE, RealStream, abandon_attempt};
 use crate::traps::watchdog;
-use relaysim_format::{ShardCount, ShardPhase};
 use std::ffi::c_int;
 use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
 const PIPE_SIZE: usize = 1 << 20;
-/// The supervisor reads the phase of each shard at this interval, so no shard reads a clock.
-const SAMPLE_INTERVAL: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 13_000_000 };
-/// Two cache lines, because the processor fetches them in pairs.
-const PHASE_SLOT_SIZE: usize = 128;
-const PHASE_TABLE_ADDRESS: usize = SHARD_MEMORY.end - ShardCount::MAX.get() * PHASE_SLOT_SIZE;
-
-static SHARD_INDEX: AtomicUsize = AtomicUsize::new(0);
-
-fn locate_phase(shard: usize) -> *mut u8 {
-    (PHASE_TABLE_ADDRESS + shard * PHASE_SLOT_SIZE) as *mut u8
-}
-
-/// In a shard: publishes `phase` for the samples of the supervisor.
-#[inline]
-pub fn set_shard_phase(phase: ShardPhase) {
-    // SAFETY: `fork_shards` has mapped the table, and only this shard writes its slot.
-    unsafe { locate_phase(SHARD_INDEX.load(Relaxed)).write_volatile(phase as u8) }
-}
 
 /// The role of a process after [`fork_shards`].
 pub enum ForkedProcess {
@@ -46,10 +28,6 @@ pub struct ShardProcesses {
     process_ids: Vec<usize>,
     /// The descriptor of a pipe that has ended is negative.
     pipes: Vec<libc::pollfd>,
-    /// The time until the next sample, which `ppoll` counts down.
-    sample_delay: libc::timespec,
-    /// By shard and [`ShardPhase`].
-    pub phase_sample_counts: Vec<[u32; ShardPhase::COUNT]>,
 }
 
 /// Returns in this process and in `count` copies of it. Call it on the side heap.
@@ -60,12 +38,7 @@ pub fn fork_shards(count: usize) -> ForkedProcess {
 
 fn start_processes(count: usize) -> io::Result<ForkedProcess> {
     crate::shard_wait::select_wait_policy(count);
-    let mut processes = ShardProcesses {
-        process_ids: Vec::new(),
-        pipes: Vec::new(),
-        sample_delay: SAMPLE_INTERVAL,
-        phase_sample_counts: vec![Default::default(); count],
-    };
+    let mut processes = ShardProcesses { process_ids: Vec::new(), pipes: Vec::new() };
     map_shared_range(SHARD_MEMORY)?;
     // SAFETY: `pipe` outlives its call. The only other thread is idle and holds no lock.
     unsafe {
@@ -81,8 +54,8 @@ fn start_processes(count: usize) -> io::Result<ForkedProcess> {
                 call_kernel(libc::SYS_dup3, [writer, libc::STDOUT_FILENO as usize])?;
                 exit_with_parent(supervisor_id)?;
                 watchdog::resume_timer();
-                SHARD_INDEX.store(index, Relaxed);
-                return Ok(ForkedProcess::Shard(index, SHARD_MEMORY.start..PHASE_TABLE_ADDRESS));
+                shard_phases::SHARD_INDEX.store(index, Relaxed);
+                return Ok(ForkedProcess::Shard(index, SHARD_MEMORY.start..shard_phases::TABLE_ADDRESS));
             }
             call_kernel(libc::SYS_close, [writer])?;
             processes.process_ids.push(process_id);
@@ -95,11 +68,8 @@ fn start_processes(count: usize) -> io::Result<ForkedProcess> {
 impl ShardProcesses {
     /// Waits for output, and passes each shard's to `on_output`, or an empty slice at its end.
     pub fn read_output(&mut self, buffer: &mut [u8], mut on_output: impl FnMut(usize, &[u8])) {
-        let arguments = [self.pipes.as_mut_ptr() as usize, self.pipes.len(), &raw mut self.sample_delay as usize];
-        // SAFETY: `pipes` is writable for its length, and so is `sample_delay`.
-        match unsafe { call_kernel(libc::SYS_ppoll, arguments) } {
-            // Output arrives between two rounds, so a sample is taken only at a timeout.
-            Ok(0) => return self.sample_phases(),
+        // SAFETY: `pipes` is writable for its length.
+        match unsafe { call_kernel(libc::SYS_ppoll, [self.pipes.as_mut_ptr() as usize, self.pipes.len()]) } {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return,
             result => result.unwrap_or_else(|error| abandon_attempt("wait for the shards", &error)),
         };
@@ -108,14 +78,6 @@ impl ShardProcesses {
             let length = length.unwrap_or_else(|error| abandon_attempt("read the output of a shard", &error));
             pipe.fd = if length == 0 { -1 } else { pipe.fd };
             on_output(shard, &buffer[..length]);
-        }
-    }
-
-    fn sample_phases(&mut self) {
-        self.sample_delay = SAMPLE_INTERVAL;
-        for (shard, counts) in self.phase_sample_counts.iter_mut().enumerate() {
-            // SAFETY: `fork_shards` has mapped the table.
-            counts[usize::from(unsafe { locate_phase(shard).read_volatile() })] += 1;
         }
     }
 

@@ -47,8 +47,8 @@ pub struct ShardStatistics {
     pub host_count: u32,
     /// The number of its events, estimated from a sample.
     pub event_count: u64,
-    /// By [`ShardPhase`], how many samples at regular intervals of wall time found the shard in it.
-    pub phase_sample_counts: [u32; ShardPhase::COUNT],
+    /// By [`ShardPhase`], the wall time of a sample of its rounds.
+    pub sampled_phase_ns: [u64; ShardPhase::COUNT],
 }
 
 /// A host with many events.

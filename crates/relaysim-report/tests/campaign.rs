@@ -111,11 +111,10 @@ fn slow_run_gets_the_advice_to_use_shards_and_a_sharded_one_its_profile() {
 
     let mut summary = CampaignSummary::default();
     for seed in [70, 90, 80] {
-        let shard =
-            |event_count, phase_sample_counts| ShardStatistics { host_count: 3, event_count, phase_sample_counts };
+        let shard = |event_count, sampled_phase_ns| ShardStatistics { host_count: 3, event_count, sampled_phase_ns };
         let mut verdict = create_verdict(seed);
         verdict.outcome.shard_profile = Some(Box::new(ShardProfile {
-            shards: vec![shard(300, [seed as u32, 6, 4]), shard(100, [0; 3])],
+            shards: vec![shard(300, [seed, 6, 4]), shard(100, [0; 3])],
             busiest_hosts: vec![BusyHost { name: "edge-0".into(), shard: 0, event_count: 200 }],
             lookahead_ns: 500_000,
             lookahead_limit: "the link from edge-0 to edge-1".into(),

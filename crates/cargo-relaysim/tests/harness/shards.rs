@@ -313,7 +313,7 @@ fn probe_assigns_the_hosts_of_a_seed_and_its_bundle_records_that() {
     };
     let SeedExecution { outcome, bundle } = execute_seed(&request);
     let shards = outcome.shard_profile.unwrap().shards;
-    assert!(shards.len() == 4 && shards[0].phase_sample_counts != [0; 3], "{shards:?}");
+    assert!(shards.len() == 4 && shards.iter().all(|shard| !shard.sampled_phase_ns[..2].contains(&0)), "{shards:?}");
     assert_eq!(execute_request(&RunRequest::new(bundle.create_replay_spec())).summary, bundle.summary);
     assert_ne!(
         execute_request(&request).summary.trace_hash,

@@ -54,7 +54,7 @@ pub trait ShardRuntime {
     /// In a shard: ends the sleep on `address`, whose word the caller has changed.
     fn wake_sleeper(&self, address: *const u32);
 
-    /// In a shard: publishes `phase` for the profile. It can be called on any heap.
+    /// In a shard: starts `phase`, for the profile. It is called on the side stack, but with any heap.
     fn set_phase(&self, phase: ShardPhase);
 
     /// In a shard: sends `message` to the supervisor at once, after all earlier output.
@@ -66,6 +66,6 @@ pub trait ShardRuntime {
     /// In the supervisor of a probe, after the shards have ended: reports the division that balances their loads.
     fn propose_assignment(&self, assignment: ShardAssignment);
 
-    /// In the supervisor, after the shards have ended: reports `profile`, to which it adds the samples of the phases.
+    /// In the supervisor, after the shards have ended: reports `profile`, to which it adds the times of the phases.
     fn report_profile(&self, profile: ShardProfile);
 }

@@ -43,10 +43,10 @@ impl ShardReport {
         let mut rows = Vec::from_iter(shards.iter().enumerate().map(|(index, shard)| {
             let mut value =
                 format!("{} host(s), {} of the events", shard.host_count, format_share(shard.event_count, event_count));
-            let counts = shard.phase_sample_counts.map(u64::from);
+            let times_ns = shard.sampled_phase_ns;
             // A run can end before the first sample.
-            if let sample_count @ 1.. = counts.iter().sum() {
-                let [computing, exchanging, waiting] = counts.map(|count| format_share(count, sample_count));
+            if let total_ns @ 1.. = times_ns.iter().sum() {
+                let [computing, exchanging, waiting] = times_ns.map(|time_ns| format_share(time_ns, total_ns));
                 value += &format!("; computing {computing}, exchanging {exchanging}, waiting {waiting}");
             }
             (format!("shard {index}"), value)

@@ -75,7 +75,6 @@ impl ShardRuntime for ForkingRuntime {
         }
         write_merged_frames(merger, &mut streams);
         processes.end_processes();
-        *PROCESSES.lock().expect("no call has panicked") = Some(processes);
     }
 
     fn propose_assignment(&self, assignment: ShardAssignment) {
@@ -83,9 +82,8 @@ impl ShardRuntime for ForkingRuntime {
     }
 
     fn report_profile(&self, mut profile: ShardProfile) {
-        let processes = PROCESSES.lock().expect("no call has panicked").take().expect("the shards have ended");
-        for (statistics, counts) in profile.shards.iter_mut().zip(processes.phase_sample_counts) {
-            statistics.phase_sample_counts = counts;
+        for (shard, statistics) in profile.shards.iter_mut().enumerate() {
+            statistics.sampled_phase_ns = guard::read_shard_phases(shard as u8);
         }
         output::write_frame(&Frame::ShardProfile(profile));
     }
