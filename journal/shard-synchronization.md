@@ -86,12 +86,6 @@ began after the end failed, and a modified static of the test went unnoticed. Ea
 
 ## Open work
 
-[Full-size runs](where-the-time-goes.md#eight-shards) have been timed, but not 8 shards on one core, nor 12,000 hosts.
-
-1. **Assignment by load.** Take each host's event count from a short training run, store it in the run's input, and deal the hosts
-   out by weight. A probe inside each run was rejected on paper: it cannot know the run's length, so it can double a short, dense run.
-2. **Exchange.** A packet is allocated, copied to the arena, and allocated and copied again. The sender could write to the arena directly.
-3. **Reports.** They lack each shard's shares of time, the busiest hosts and the link that limits the lookahead, and do not suggest
-   `--shards`. `tasks` lists tasks by shard.
+[The assignment](shard-assignment.md) and [the remaining waits](shard-waiting.md) have their own entries. `tasks` lists tasks by shard.
 
 [Checks across shards](monitors.md) has the open work on checks, triggers and snapshots.

@@ -96,6 +96,55 @@ The shares below are from [another experiment](shard-synchronization.md#where-th
 
 Shards wait for the busiest one, because hosts are assigned in order and not by load.
 
+## Eight shards, assigned by load
+
+Commit 93498812 against 7153d485 on one core, with `--release` and not `--pgo`, on an otherwise idle 32-vCPU EPYC VM (family 25, model 1). The commits alternated for three rounds, with the
+new seeds 9101, 9102 and 9103. The one-core runs of a round started together on 17 vCPUs, and the sharded ones ran two at a time on 8 vCPUs each. All passed. Times include the probe.
+
+| Program | 7153d485 (s) | 8 shards (s) | Gain | Computing, exchanging, waiting | Busiest host's events |
+| --- | --- | --- | --- | --- | --- |
+| `relay-chain` | 64.2, 56.2, 65.9 | 10.3, 14.8, 11.8 | 5.0x | 55, 10, 35% | 8% |
+| `tcp-proxy` | 48.1, 37.3, 41.9 | 12.9, 13.6, 12.3 | 3.3x | 44, 18, 38% | 4% |
+| `video-fanout` | 214.9, 205.9, 243.2 | 40.9, 55.4, 52.0 | 4.5x | 62, 10, 28% | 3% |
+| `signalling` | 121.6, 109.9, 119.1 | 20.0, 29.0, 26.8 | 4.6x | 57, 5, 38% | 4% |
+| `srtp-forwarder` | 163.1, 159.6, 175.6 | 28.7, 33.7, 34.2 | 5.2x | 71, 5, 23% | 3% |
+| `quic-chain` | 108.5, 105.0, 109.0 | 19.1, 29.9, 22.4 | 4.5x | 52, 4, 44% | 4% |
+| `segment-cache` | 65.9, 57.0, 64.4 | 13.2, 18.4, 15.1 | 4.0x | 49, 10, 41% | 4% |
+| `voice-rooms` | 63.0, 60.7, 71.8 | 14.9, 14.6, 13.8 | 4.5x | 57, 7, 35% | 4% |
+| **Geometric mean** (target 4x) | | | **4.4x**; by round 5.2, 3.6, 4.7 | | |
+| `relay-chain` with `all_faults` (3x) | 76.1, 59.9, 84.1 | 16.5, 15.0, 15.8 | 4.7x | 49, 11, 41% | 7% |
+| with `datacenter_links` (2x) | 75.1, 67.8, 74.7 | 36.5, 31.3, 29.5 | 2.2x | 35, 4, 61% | 8%; its group 41% |
+| `udp-system` (3x) | 23.2, 18.4, 20.1 | 8.2, 8.6, 7.3 | **2.6x** | 10, 5, 84% | 5% |
+| `tcp-system` (3x) | 28.2, 21.8, 26.1 | 9.3, 10.7, 7.6 | **2.8x** | 12, 5, 83% | 4% |
+| 12,000 viewers with NATs and access links (60 s) | 123.6, 107.7, 131.2 | 15.4, 12.5, 11.8 | 9.1x | 55, 11, 34% | 2% |
+| 12,000 in production style (60 s) | 151.1, 135.0, 162.3 | 18.9, 20.8, 15.7 | 8.1x | 62, 7, 31% | 2% |
+| moq-relay, 32 shards on 32 vCPUs, without LTO (6x) | 264.1 | 16.8, 16.0 | 16x | 49, 2, 50% | 2% |
+
+Eight shards of `quic-chain` on one core took 168.9, 154.2 and 185.3 s, against 117.3, 98.6 and 126.3 s for one shard of the same build, with equal hashes. That is 1.44, 1.56 and 1.47 times as long (target 1.6).
+
+- The relay systems miss their target. Their checks also differ between the commits, because monitors have replaced their shared state.
+- The gain over the 3.3x above is not all from the code. That table had three runs side by side and a faster baseline, against whose times these runs give 4.1x. [Timed one by one](shard-waiting.md#changes),
+  the changes show a gain only for `relay-chain`.
+- The shares are from the supervisor's samples, which [overstate waiting](shard-waiting.md#measuring-the-phases), most of all for the relay systems.
+- All shards end at one tick, so there is no long tail. With `datacenter_links`, one shard is busy for 99% of the time. Elsewhere the busiest has 58 to 91%, and 24 to 41% in the relay systems: the shard that the others wait for keeps changing.
+- `relay-chain` is at 4.7 times an eighth of [its limit](#the-limit), `signalling` at 3.9, `video-fanout` at 7 and `voice-rooms` at 10. Waiting and exchanging explain a factor of 1.6 to 1.8 of that.
+
+### One run on several machines
+
+This is on paper, for moq-relay with 5,000 sessions at 2 Mbit/s for 6 virtual seconds: 9.4e6 deliveries, about 10 GB, and 264 s on one core.
+
+| Bound | 32 cores | Four such machines |
+| --- | --- | --- |
+| The work per core | 8.3 s | 2.1 s |
+| The busiest host, an edge with 1.7% of the events, if its events cost the mean | 4.5 s | 4.5 s |
+| Probe and set-up | 0.9 s | 0.9 s |
+| Bytes that each machine sends | | 1.9 GB, or 3 Gbit/s in 5 s |
+| Wall time per lookahead of 5 ms, against a round trip of 0.1 to 0.5 ms | 13 ms | At least 3.7 ms |
+
+A datacenter network would hide behind the lookahead, so the protocol would work unchanged over TCP. But the run could not take less than 5.4 s, against 16 s now and 9 s with a perfect balance on one machine.
+So four times the machines would gain at most 3x, and more would gain nothing. Ten virtual minutes would still take over 7 minutes. It would also need the detection of shared state and the attempt's failure handling across
+machines. A campaign already uses many machines without any loss, so it is not worth building.
+
 ## The limit
 
 The limit was derived for 7153d485 on another family 25 VM. It is the program's own instructions per delivery, plus those of a prototype's minimal
@@ -113,11 +162,9 @@ delivery (890; 1,750 for video), at the instruction rate of a run that fits the 
 - `--pgo` builds, other seeds, farm machines and other processors. One seed gives no p99.
 - A campaign of f30e0f0c, and so its phases, its long tail and its workers' shares.
 - Each change's own cost at full size, any profile of these runs, and their memory.
-- The shards' shares over 600 virtual seconds, and shards with 12,000 hosts.
 
 ## Open work
 
 1. Bisect the one-shard loss with full-size `relay-chain` on an idle machine, where it is steadiest. Alternate the builds on one core in short slices, which removes the drift between rounds.
 2. Time the prefetch hint on and off on an idle machine, and on each model of family 25. It is selected by family, and was timed only under load.
 3. Repeat this table with `--pgo`, and the campaign on a farm.
-4. Assign hosts to shards by load.

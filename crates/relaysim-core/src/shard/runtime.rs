@@ -7,7 +7,7 @@ use relaysim_model::{ShardAssignment, ShardCount, ShardMessage, ShardPhase, Shar
 pub struct ShardOptions {
     /// The number of shards.
     pub count: ShardCount,
-    /// Without it, the hosts are dealt out in order.
+    /// Without it, the hosts are assigned round-robin.
     pub assignment: Option<ShardAssignment>,
     /// Whether the run ends early, and calls [`ShardRuntime::propose_assignment`].
     pub is_probe: bool,
