@@ -69,6 +69,10 @@ So an ID is a symptom. Three bugs make a viewer receive the wrong picture, and t
 tier that stalled. Masking host names would merge those, but also different bugs of different tiers, and was not done. Only the faults that a failure needs,
 which shrinking finds, can tell such bugs apart.
 
+With [monitors](monitors.md), each check has its own site, the picture and the record have a message per kind of difference, and a stalled server's tier is no longer in
+the first line. Over about 12 failures per bug, `reused_channel`, `overwritten_cache_slot`, `stale_cache_epoch` and `negative_latency` then each had an ID of their own.
+The other 16 still share one: ten stall an activity, and six break the same rule as another.
+
 ## Old IDs
 
 The old digests are still computed, so each failure knows the ID that it would have had. That gives the error for `--known-failures` without any

@@ -38,6 +38,12 @@ closure is a block of the set-up function, so the detector of shared state finds
 A leader publishes one word per round. What a follower reads from it is the lesser of its epoch's last tick and the end, which does not depend on timing.
 All shards then run the same final code as one shard does. That removed the saved summary of each shard's last client, and the client counts in the headers.
 
+**A wrong guess.** A follower advanced its clock to the end with one step, because no event was pending. But the check of a cancelled timer is no pending
+event, and stops the clock. The run then passed at that earlier tick, before its last clients had returned. No test in process had such a timer; the second
+seed of `signalling` under `cargo xtask compare-shards` did. The supervisor now asserts that all shards pass at one tick.
+
+The cost of following was not measured by itself.
+
 A failure still cuts the shards that have run ahead, so the coverage of a failing seed includes up to one lookahead more. Preventing that would need a barrier per tick.
 
 ## Ties
@@ -59,12 +65,65 @@ that host now counts the trigger and applies it alone. Three things had to follo
 - A fault is local only if its delay is below the lookahead. The generator's never is, so its saved schedule gives each shard the same work, and the same addresses.
 - The supervisor recounts the fault statistics from the shards' logs of transitions.
 
+DNS faults were confined at first. An independent test then found another hash: a sender aggregates TCP segments only if the destination has no network fault of any kind.
+
 ## The replay of a finite hang
 
 A replay ends after the recorded poll, which it finds by its event count. A shard knows only its own count, so a sharded summary now records that count and the shard.
 
+## Checks
+
+`cargo xtask compare-shards` ran each seed with 8 shards, and its saved schedule with 1, 2 and 3. It compares the hash, the end time, the kind and the cause.
+All runs were small, in quick builds, at a load average of 90 on 32 cores. After the fix above, none of 2,131 seeds differed.
+
+| Program | Seeds | Failing |
+| --- | --- | --- |
+| The seven benchmark programs | 889 | 70 |
+| `relay-chain`, also with all faults and with its bug | 252 | 11 |
+| Both relay systems, also with a bug | 200 | 20 |
+| `tcp-relay` | 252 | 0 |
+| 38 scenarios with threads, restarts, files and triggers, which send the orders of hashbrown, ahash and std maps | 418 | 418, by design |
+| A host that aborts, panics or reads the real clock | 120 | 120 |
+
+With addresses of the heap, the stack and statics in their packets, those 38 scenarios ran two seeds each on 4 shards. All 76 replayed on 1, 2 and 8 cores, with
+shards stopped at random, and with logs. The 38 that ran under QEMU replayed too. The scenarios needed `share_constant`, digests per process, and invariants of one host.
+
+Failures and seeds of each planted bug, with the default profile, until about 12 failures:
+
+| Bug | One shard | 4 shards | Ratio of seeds per failure |
+| --- | --- | --- | --- |
+| That of `relay-chain` | 12 of 503 | 12 of 500 | 1.0 |
+| `pinned_address` | 12 of 36 | 12 of 49 | 1.4 |
+| `wall_clock_heartbeat` | 13 of 113 | 12 of 69 | 0.7 |
+| `reused_channel` | 14 of 17 | 13 of 16 | 1.0 |
+| `cached_lookup_failure` | 12 of 39 | 12 of 44 | 1.1 |
+| `overwritten_cache_slot` | 9 of 1,000 | 12 of 923 | 0.7 |
+| `deferred_table_write` | 13 of 31 | 12 of 22 | 0.8 |
+| `stale_drain` | 9 of 1,000 | 8 of 1,000 | 1.1 |
+| `stale_table_reply` | 203 of 1,578 | 97 of 1,192 | 1.6 |
+| `stale_cache_epoch` | 12 of 26 | 12 of 20 | 0.8 |
+| `uncancelled_migration` | 12 of 160 | 12 of 189 | 1.2 |
+| `missing_keepalive` | 12 of 88 | 12 of 62 | 0.7 |
+| `negative_latency` | 13 of 23 | 12 of 16 | 0.8 |
+| `fatal_lookup` | 12 of 39 | 12 of 33 | 0.8 |
+| `early_acknowledgement` | 13 of 20 | 12 of 26 | 1.4 |
+| `leaked_permit` | 12 of 178 | 12 of 172 | 1.0 |
+| `volatile_deduplication` | 12 of 41 | 12 of 36 | 0.9 |
+| `dirty_read` | 12 of 477 | 12 of 579 | 1.2 |
+| `reused_request_id` | 12 of 88 | 12 of 77 | 0.9 |
+| `stuck_circuit_breaker` | 12 of 357 | 8 of 587 | 2.5 |
+| `stale_watch_revision` | 12 of 183 | 10 of 433 | 2.8 |
+
+With 12 failures on each side, chance alone gives ratios from 0.4 to 2.3. `stale_table_reply` was therefore extended, and its ratio is between 1.25 and 2.0.
+The last two were not extended. A guess at the cause is that the generator can no longer start a fault within one lookahead of a packet.
+
+A small seed of `udp-system` takes 0.07 core-seconds on one shard, and 0.9 on four shards that share a core.
+
 ## Open work
 
+- Three planted bugs needed over 1.5 times the seeds with 4 shards. Measure the last two with 100 failures, and then one shard with the generator's reactions delayed.
+- Run `cargo xtask compare-shards` on full-size seeds, and on a third-party relay.
+- Filters and monitors share the test's random generators and thread-locals within a shard, so a filter that uses them depends on the shard count.
 - A filter or a monitor that reads its own copy of a static is not named if only other shards have modified it. The comparison with one shard reports it.
 - A modified static of the test and another failure in the same tick can be reported in either order.
 - A trigger's expectation that counts several hosts misses the events of the last lookahead.
