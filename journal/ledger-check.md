@@ -28,6 +28,12 @@ Each has a corruption in `corruptions.rs`.
 Two new false alarms were corrected. The load generator gives both executions of a seed one duration, so 4,438 self-verifications looked like single
 executions. And a process can die with a lease that the history lacks, whose seed then does not count towards its successor's streak (1 of 2,741 seeds).
 
+A review of these rules found two inexact ones. Each has a corruption that passed before its correction.
+
+- That allowance counted every unanswered request of the worker, so one that followed a streak excused it. Only earlier ones count now.
+- `Fairness` counted a lease as one core. That hid the excess of a sharded campaign, and seed 10038 of the simulation gave a false alarm: the oldest command's
+  half seemed smaller than it was. A lease now has a core per shard, up to those of its worker. The seeds 10000..10600 pass.
+
 ## Recorded runs
 
 `run-peak-load.sh`, with 1,000 workers, leases of 6 s, and 1% of the messages repeated or lost. These precede the merging of small batches and the single upload of a failure.
@@ -54,5 +60,7 @@ The simulation ran about 4,500 seeds with shards. Its profile is flat; the large
 
 - Run `run-peak-load.sh` on idle machines at 50,000 verdicts/s, with all faults on the stack, and time the checker on 10^7 verdicts.
 - No test shows that a long log is replayed outside the transaction. Any other work of over 5 s within one would still stall the farm on PostgreSQL.
+- Merged rows have no totals. So a submission that overlaps an earlier campaign without containing it decodes all shared passes within its transaction.
+  Time that for 50,000 full-size passes.
 - Run 100,000 seeds of the simulation.
 - The checker does not check the turn of a sharded campaign, trials, or the status of a refused request.

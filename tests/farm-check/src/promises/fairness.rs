@@ -48,11 +48,15 @@ pub(crate) fn count_choices(index: &Index) -> usize {
     count
 }
 
-/// Intervals of history indexes, as their sorted starts and ends.
+/// The intervals of history indexes in which leases had cores, as the sorted starts and ends of each core's.
 struct Intervals([Vec<usize>; 2]);
 
 impl Intervals {
-    fn new(intervals: impl Iterator<Item = (usize, usize)>) -> Self {
+    /// A lease has one core for each shard, but no more than its worker has.
+    fn new<'a>(leases: impl Iterator<Item = (&'a Grant<'a>, (usize, usize))>) -> Self {
+        let intervals = leases.flat_map(|(grant, interval)| {
+            std::iter::repeat_n(interval, grant.lease.options.shard_count.min(grant.request.worker.core_count) as usize)
+        });
         let (starts, ends): (Vec<_>, Vec<_>) = intervals.unzip();
         Self([starts, ends].map(|indexes| indexes.into_iter().sorted().collect()))
     }
@@ -140,8 +144,9 @@ fn find_long_run_index(result_set: &ResultSet) -> Option<usize> {
 
 fn list_shares<'a>(index: &'a Index) -> Vec<Share<'a>> {
     let end_indexes = find_lease_ends(index);
-    let get_widest_interval =
-        |grant: &Grant| (grant.send_index, end_indexes.get(&grant.get_token()).copied().unwrap_or(usize::MAX));
+    let get_widest_interval = |grant: &'a Grant| {
+        (grant, (grant.send_index, end_indexes.get(&grant.get_token()).copied().unwrap_or(usize::MAX)))
+    };
     let create_share = |campaign: &'a Campaign| {
         let (result_set, (request, response)) =
             (index.get_result_set(campaign.result_set_id), index.get_submissions(campaign.id).first()?);
@@ -156,10 +161,9 @@ fn list_shares<'a>(index: &'a Index) -> Vec<Share<'a>> {
             segments: if index.is_resubmitted(campaign.id) { Vec::new() } else { list_segments(index, campaign) },
             machine_count: grants.clone().map(|grant| grant.request.worker.name.get_machine()).unique().count(),
             long_run_index: find_long_run_index(result_set),
-            certain_leases: Intervals::new(
-                last_grants
-                    .filter_map(|grant| Some((grant.response_index, *index.last_use_indexes.get(&grant.get_token())?))),
-            ),
+            certain_leases: Intervals::new(last_grants.filter_map(|grant| {
+                Some((grant, (grant.response_index, *index.last_use_indexes.get(&grant.get_token())?)))
+            })),
             possible_leases: Intervals::new(grants.map(get_widest_interval)),
             possible_canary_leases: Intervals::new(
                 index.get_result_set(-campaign.id).grants.iter().map(get_widest_interval),

@@ -211,8 +211,7 @@ fn find_failure_streak(
     let result_set = index.get_result_set(campaign.result_set_id);
     let own_messages = index.messages.iter().filter(|message| *message.body.worker.name == *worker);
     // A process can have died with a lease that the history lacks. Its seed has then failed under this name already.
-    let lost_messages = own_messages.clone().filter(|message| message.commit_index.is_none());
-    let lost_seed_count: u32 = lost_messages.map(|message| message.body.idle_core_count).sum();
+    let lost_messages = own_messages.clone().filter(|message| message.commit_index.is_none()).collect_vec();
     let mut completing_messages = own_messages
         .filter(|message| message.body.reports.iter().any(|report| report.batch.0.len() + report.executions.len() > 0));
     let first_execution_index = completing_messages.next().map_or(usize::MAX, |message| message.send_index);
@@ -227,7 +226,9 @@ fn find_failure_streak(
             && (result.is_accepted_before(first_execution_index)
                 || !other_grants.iter().any(|grant| can_have_failed_before(index, history, grant, result)))
     });
-    find_streak_end(failures.map(|result| (*result, "")), &record.completions, |streak| {
+    find_streak_end(failures.map(|result| (*result, "")), &record.completions, |streak, end_index| {
+        let earlier_messages = lost_messages.iter().take_while(|message| message.send_index < end_index);
+        let lost_seed_count: u32 = earlier_messages.map(|message| message.body.idle_core_count).sum();
         streak.len() >= QUARANTINE_SEED_COUNT + lost_seed_count as usize
     })
 }
@@ -245,7 +246,7 @@ fn find_mismatch_streak(
     let mismatches = record.mismatches.iter().filter(|(result, other)| {
         result.send_index > start_index && is_only_suspect && !campaign.list_quarantined_names().contains(other)
     });
-    find_streak_end(mismatches.copied(), &record.confirmations, |others| !others.iter().all_equal())
+    find_streak_end(mismatches.copied(), &record.confirmations, |others, _| !others.iter().all_equal())
 }
 
 /// Returns whether the attempt of `grant` can have failed, or its lease expired, before the ledger accepted `result`.
@@ -264,11 +265,11 @@ fn can_have_failed_before(index: &Index, history: SeedHistory, grant: &Grant, re
 }
 
 /// Returns the first index at which enough `faults` were accepted since the last of `resets`, and their other machines
-/// satisfy `is_sufficient`.
+/// and that index satisfy `is_sufficient`.
 fn find_streak_end<'a>(
     faults: impl Iterator<Item = (&'a SeedResult<'a>, &'a str)>,
     resets: &[&SeedResult],
-    is_sufficient: impl Fn(&[&str]) -> bool,
+    is_sufficient: impl Fn(&[&str], usize) -> bool,
 ) -> Option<usize> {
     let faults = faults.filter_map(|(result, other)| Some((result.get_acceptance_index()?, result.send_index, other)));
     let faults = faults.sorted().collect_vec();
@@ -282,6 +283,6 @@ fn find_streak_end<'a>(
             .filter(|(_, send_index, _)| Some(*send_index) > start_index)
             .map(|fault| fault.2)
             .collect_vec();
-        (streak.len() >= QUARANTINE_SEED_COUNT && is_sufficient(&streak)).then_some(end_index)
+        (streak.len() >= QUARANTINE_SEED_COUNT && is_sufficient(&streak, end_index)).then_some(end_index)
     })
 }

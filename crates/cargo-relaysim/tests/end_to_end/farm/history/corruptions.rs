@@ -194,6 +194,15 @@ const CORRUPTIONS: &[Corruption] = &[
         append_attempts(evidence, 10, create_error());
         append_sibling(evidence, 0);
     }),
+    (Quarantine, |evidence| {
+        // The unknown lease of a later request cannot have had a seed of the streak.
+        append_attempts(evidence, 10, create_error());
+        append_exchange(evidence, WORKER).response = None;
+    }),
+    (Quarantine, |evidence| {
+        append_exchange(evidence, WORKER).response = None;
+        append_attempts(evidence, 11, create_error());
+    }),
     (Quarantine, |evidence| append_divided_streak(evidence, true)),
     (Quarantine, |evidence| append_retries(evidence, "new")),
     (Quarantine, |evidence| append_contradicted_worker(evidence, 5, true)),
@@ -216,6 +225,7 @@ const CORRUPTIONS: &[Corruption] = &[
     (Fairness, |evidence| append_starved_campaign(evidence, true, 3, 1)),
     (Fairness, |evidence| append_starved_campaign(evidence, false, 3, 1)),
     (Fairness, |evidence| append_starved_campaign(evidence, false, 5, 3)),
+    (Fairness, |evidence| append_sharded_leases(evidence, 2)),
     (Fairness, |evidence| {
         // The unanswered exchanges of the real history are too old to explain this order.
         append_exchange(evidence, WORKER);
@@ -318,6 +328,10 @@ const VALID_EDITS: &[Corruption] = &[
     }),
     (Verification, |evidence| append_unreported_execution(evidence, 1, false)),
     (Quarantine, |evidence| append_divided_streak(evidence, false)),
+    (Quarantine, |evidence| {
+        append_exchange(evidence, WORKER).response = None;
+        append_attempts(evidence, 10, create_error());
+    }),
     (Mismatch, |evidence| {
         append_contradicted_worker(evidence, 0, true);
         append_late_pass(evidence);
@@ -341,6 +355,7 @@ const VALID_EDITS: &[Corruption] = &[
     (Quarantine, |evidence| append_faulty_worker(evidence, false)),
     (Fairness, |evidence| append_starved_campaign(evidence, true, 2, 1)),
     (Fairness, |evidence| append_starved_campaign(evidence, false, 4, 3)),
+    (Fairness, |evidence| append_sharded_leases(evidence, 1)),
     (Options, |evidence| append_submission_during_lease(evidence, Value::Null)),
 ];
 
@@ -396,6 +411,14 @@ fn append_unreported_execution(evidence: &mut Evidence, generation: usize, is_mi
     let id = lease.id;
     append_result(evidence, WORKER, (id, NEW_SEED), Content::Verdict(verdict.clone()));
     evidence.campaigns[0].verdicts.push(verdict);
+}
+
+/// Appends two leases of a campaign with two shards, on a worker with `core_count` cores, beside one core of another.
+fn append_sharded_leases(evidence: &mut Evidence, core_count: u32) {
+    append_starved_campaign(evidence, false, 2, 1);
+    let id = evidence.campaigns[evidence.campaigns.len() - 2].id;
+    list_leases(evidence).filter(|lease| lease.campaign_id == id).for_each(|lease| lease.options.shard_count = 2);
+    evidence.history.exchanges.iter_mut().for_each(|call| call.request.body.worker.core_count = core_count);
 }
 
 /// Appends a command with the result set and the seeds of the campaign at `campaign_index`.
