@@ -50,6 +50,11 @@ impl CampaignSpec {
         blake3::hash(&serde_json::to_vec(&identity).expect("every map key is a string")).to_string()
     }
 
+    /// Whether `spec` is the input of `seed` rather than that of a replay. A probe can have added an assignment to it.
+    pub(crate) fn is_original_input(&self, seed: u64, spec: &RunSpec) -> bool {
+        *spec == RunSpec { shard_assignment: spec.shard_assignment.clone(), ..self.to_run_spec(seed) }
+    }
+
     /// Returns the spec of the run with `seed`.
     pub fn to_run_spec(&self, seed: u64) -> RunSpec {
         RunSpec {

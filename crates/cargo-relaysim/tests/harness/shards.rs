@@ -294,7 +294,7 @@ fn campaign_compares_its_first_seed_with_one_shard() {
     };
     let text = run_campaign("traffic", "--message-format json", 0);
     assert!(text.matches("\"shard_count\":2").count() == 2 && !text.contains("one shard"), "{text}");
-    let text = run_campaign("traffic", "--parameter sends_addresses=true", 0);
+    let text = run_campaign("traffic", "--parameter sends_addresses=true --verify all", 0);
     assert!(text.contains("another trace hash on one shard") && text.contains("  seed 7\n"), "{text}");
     assert!(text.contains("  lookahead: 8ms, limited by the link from "), "{text}");
     let text = run_campaign("fails_on_one_shard", "", 3);

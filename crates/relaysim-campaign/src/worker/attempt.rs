@@ -286,13 +286,13 @@ impl<C: Coordinator> Attempt<C> {
             earlier.bundle = self.run_until_cancelled(async { Ok(self.load_bundle(spec, execution).await?) }).await?;
         }
         let run_spec = spec.to_run_spec(self.task.id.seed);
-        let mut request = create_seed_request(run_spec.clone(), self.task.lease.options.hang_timeout, earlier.as_ref());
+        let mut request = create_seed_request(run_spec, self.task.lease.options.hang_timeout, earlier.as_ref());
         // Such a pass is the verdict at once. Its excerpt is most of what the run writes and this process parses.
         request.capture.omits_pass_excerpt = repeated.is_none()
             && self.task.get_requirement() == Requirement::ConfirmFailure
             && spec.shard_count.is_one()
             && !self.context.coordinator.saves_passes();
-        let is_replay = request.spec != run_spec;
+        let is_replay = !spec.is_original_input(self.task.id.seed, &request.spec);
         let (build, permit) = self.acquire_resources().await?;
         let result = match self.execute_seed(&request, &build).await {
             // The build was damaged after the fetch. Failing all attempts that hold it would quarantine the worker.
@@ -367,7 +367,7 @@ impl<C: Coordinator> Attempt<C> {
             return Ok(self.context.bundle_cache.find_bundle(|bundle| {
                 (bundle.summary.trace_hash, bundle.build_id) == (execution.outcome.trace_hash, spec.build_id)
                     && !execution.is_failure()
-                    && bundle.spec == spec.to_run_spec(self.task.id.seed)
+                    && spec.is_original_input(self.task.id.seed, &bundle.spec)
             }));
         };
         if let Some((_, bundle)) = self.lock_loaded_bundles().iter().find(|(other_key, _)| other_key == key) {
@@ -420,11 +420,10 @@ impl<C: Coordinator> Attempt<C> {
         confirmation: Option<&Execution>,
         current: Option<&SeedExecution>,
     ) -> Result<Option<Option<Verdict>>, Interruption> {
-        let run_spec = spec.to_run_spec(self.task.id.seed);
         let (mut result, mut confirmed_specs) = (None::<SeedExecution>, Vec::new());
         // The verdict keeps the original input, and the statistics of its generated faults, instead of a replay's.
         for candidate in [Some(execution), confirmation].into_iter().flatten() {
-            if result.as_ref().is_none_or(|result| result.bundle.spec != run_spec)
+            if result.as_ref().is_none_or(|result| !spec.is_original_input(self.task.id.seed, &result.bundle.spec))
                 && let Some(restored) = self.restore_execution(spec, candidate, current).await?
             {
                 confirmed_specs.push(restored.bundle.spec.clone());
@@ -441,9 +440,10 @@ impl<C: Coordinator> Attempt<C> {
             self.add_execution(&replay.outcome, Some(execution), vec![prefix_check]);
             return self.save_last_execution(&replay.bundle, true).await.map(|()| Some(None));
         }
-        let Outcome { worker, wall_seconds, missing_guard_layers, .. } = execution.outcome.clone();
-        let result =
-            SeedExecution { outcome: Outcome { worker, wall_seconds, missing_guard_layers, ..outcome }, bundle };
+        let Outcome { worker, wall_seconds, missing_guard_layers, shard_profile, .. } = execution.outcome.clone();
+        let shard_profile = shard_profile.or_else(|| current?.outcome.shard_profile.clone());
+        let outcome = Outcome { worker, wall_seconds, missing_guard_layers, shard_profile, ..outcome };
+        let result = SeedExecution { outcome, bundle };
         let result = self.compare_with_one_shard(result).await?;
         let compared_worker = confirmation.map(|other| other.outcome.worker.clone());
         Ok(Some(Some(self.finalize_verdict(result, compared_worker).await?)))
