@@ -50,6 +50,7 @@ pub use memory::heaps::{can_suspend_stack, enter_print_scope, restart_side_heap,
 pub use memory::owners::set_idle_flag;
 pub use memory::prefetching::{
     count_moved_entries, find_first_pointer, find_working_sets, get_heap_range, logs_blocks, prefetch_objects,
+    refresh_table_entries,
 };
 pub use memory::side_stack::with_side_stack;
 pub use options::{GuardOptions, Hooks, HostNameCallback, OutputStream};

@@ -24,6 +24,7 @@ const SCANNED_BYTES_PER_POLL: usize = 3;
 const SCANNED_BYTES_PER_OUTDATED_POLL: usize = 128;
 /// An aligned scan is postponed by at most this much virtual time, which is a power of two.
 const MAX_SCAN_DELAY_NS: u64 = 1 << 33;
+const POLLS_PER_TABLE_REFRESH: u64 = 256;
 /// With fewer tasks, none becomes cold.
 const MIN_COLD_TASK_COUNT: usize = 256;
 const POLLS_PER_EPOCH: u64 = 256;
@@ -121,6 +122,8 @@ pub struct TaskPrefetcher {
     scanned_moved_entry_count: usize,
     /// The polls of tasks that are older than one instant and have no working set, since the last scan.
     unprefetched_poll_count: usize,
+    /// `poll_count` in units of `POLLS_PER_TABLE_REFRESH`, at the last refresh.
+    refresh_index: u64,
 }
 
 impl TaskPrefetcher {
@@ -291,12 +294,16 @@ impl TaskPrefetcher {
         self.aligned_scan_times = Some((0, None));
     }
 
-    /// Returns the scan that is due.
+    /// Refreshes hash table entries once per `POLLS_PER_TABLE_REFRESH`, and returns the scan that is due.
     ///
     /// New tasks are due when `unprefetched_poll_count * 512` reaches the heap size, and all when `full_scan_credit` does.
     #[inline]
     pub fn plan_scan(&mut self, slot_count: usize, now_ns: u64) -> Option<ScanScope> {
         let scanner = self.scanner.as_ref().filter(|_| slot_count >= MIN_TASK_COUNT)?;
+        let refresh_index = self.poll_count / POLLS_PER_TABLE_REFRESH;
+        if std::mem::replace(&mut self.refresh_index, refresh_index) != refresh_index {
+            (scanner.refresh_table_entries)();
+        }
         if self.prefetched_poll_count + self.unprefetched_poll_count < MIN_TASK_COUNT {
             return None;
         }

@@ -22,6 +22,8 @@ pub struct HeapScanner {
     pub logs_blocks: fn() -> bool,
     /// Estimates the entries that large hash tables have moved by growing, since the run started.
     pub count_moved_entries: fn() -> usize,
+    /// Prefetches a part of the short-lived entries of large hash tables.
+    pub refresh_table_entries: fn(),
     /// Returns the first heap address that is stored at the start of a block, or else the block's own address.
     pub find_first_pointer: fn(block: Range<usize>) -> usize,
     /// Calls the visitor once per root, in order, with the addresses of the cache lines around that block, and

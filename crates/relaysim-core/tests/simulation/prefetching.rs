@@ -19,12 +19,14 @@ const SESSION_COUNT: usize = 1500;
 const HEAP_RANGE: Range<usize> = 1 << 60..(1 << 60) + (2 << 20);
 
 static SCAN_COUNT: AtomicUsize = AtomicUsize::new(0);
+static REFRESH_COUNT: AtomicUsize = AtomicUsize::new(0);
 static OBJECT_PREFETCH_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 const SCANNER: HeapScanner = HeapScanner {
     get_heap_range: || HEAP_RANGE,
     logs_blocks: || false,
     count_moved_entries: || SCAN_COUNT.load(Relaxed) * SESSION_COUNT,
+    refresh_table_entries: || _ = REFRESH_COUNT.fetch_add(1, Relaxed),
     find_first_pointer: |_| HEAP_RANGE.start,
     find_working_sets: |roots, visit, report_progress| {
         SCAN_COUNT.fetch_add(1, Relaxed);
@@ -85,7 +87,7 @@ fn hashes_are_equal_with_and_without_prefetching() {
             summary.trace_hash
         });
         assert_eq!(hash, expected_hash, "seed {seed}");
-        let call_counts = [&SCAN_COUNT, &OBJECT_PREFETCH_COUNT].map(|count| count.swap(0, Relaxed));
+        let call_counts = [&SCAN_COUNT, &REFRESH_COUNT, &OBJECT_PREFETCH_COUNT].map(|count| count.swap(0, Relaxed));
         assert!(call_counts.iter().all(|&count| count > 1), "seed {seed} used the scanner only {call_counts:?} times");
     }
 }

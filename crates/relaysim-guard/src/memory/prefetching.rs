@@ -51,6 +51,13 @@ pub fn count_moved_entries() -> usize {
     borrow_run_heap(|heap| heap.hash_tables.freed_bucket_count)
 }
 
+/// Prefetches a part of the short-lived entries of the run's hash tables.
+pub fn refresh_table_entries() {
+    if !super::dead_pages::is_swapping() {
+        borrow_run_heap(|heap| heap.hash_tables.refresh_entries());
+    }
+}
+
 /// Calls [`relaysim_prefetch::find_first_pointer`] for the run heap.
 pub fn find_first_pointer(block: Range<usize>) -> usize {
     relaysim_prefetch::find_first_pointer(&RunHeap, block)

@@ -162,6 +162,7 @@ fn create_run_options(encoded_spec: &[u8]) -> RunOptions {
             get_heap_range: guard::get_heap_range,
             logs_blocks: guard::logs_blocks,
             count_moved_entries: guard::count_moved_entries,
+            refresh_table_entries: guard::refresh_table_entries,
             find_first_pointer: guard::find_first_pointer,
             find_working_sets: guard::find_working_sets,
             prefetch_objects: guard::prefetch_objects,
