@@ -22,7 +22,9 @@ tables are now cleared, vacant entries are skipped, and growth counts towards a 
 
 ## Short-lived entries
 
-This refresh was [later deleted](prefetch-hint.md#what-each-prefetcher-gains).
+This refresh was [deleted](prefetch-hint.md#what-each-prefetcher-gains) after runs of 60 virtual seconds showed no gain, and then restored. Over 500 s with `--pgo`, on family 25 model 17,
+it makes `relay-chain` 1.02 to 1.06 times as fast on a farm machine, and 1.02 to 1.05 on another (4 seeds each). Half the rate gives 0.98 to 1.04. The tables probably grow with
+the faults, so that their entries spread. The other programs were not timed again; in the short runs it cost `quic-chain` 4% and `tcp-proxy` 3%, and gained `signalling` 3%.
 
 A retransmit entry is written when a frame is sent and read 30 ticks later, about 2 ms of wall time. Other tenants have emptied
 the L3 cache by then.

@@ -40,7 +40,7 @@ virtual seconds in 2 rounds (`relay-chain`: 60 s, 4 rounds), on a busy family 25
 | The refresh of short-lived hash table entries | 1.02 | 1.00 | 0.99 | 1.04 | 1.00 | 0.97 | 1.02 | 1.03 |
 | Any knowledge of hash tables | 0.97 | 0.99 | 0.99 | | | 1.01 | 1.01 | |
 
-The refresh is deleted. The successor and the scan's knowledge of hash tables gain under 5% too, and stay: together they are 7% of `relay-chain`,
+The refresh was deleted, and [later restored](hash-table-prefetch.md#short-lived-entries). The successor and the scan's knowledge of hash tables gain under 5% too, and stay: together they are 7% of `relay-chain`,
 in about 150 lines. The lookaheads of the network were not switched off.
 
 ## Large futures

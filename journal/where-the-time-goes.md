@@ -1,9 +1,80 @@
 # Where the time goes
 
-**On one shard, f30e0f0c is slower than 7153d485 on all eight programs: the geometric mean of its speed is 0.88x.** With 8 shards, each
-mean is under 60 s, and the geometric mean is 3.3x. The commits in between added the [order per host](per-host-order.md),
-[relocated statics](relocated-statics.md), the [prefetch hint](prefetch-hint.md), [network state per host](network-host-independence.md) and
-[shards](shard-synchronization.md). Most of them had been timed in short runs on a busy machine.
+**On one shard, with `--pgo`, 3d91ec8e is as fast as 7153d485: the geometric mean is 1.00x on a model 1 processor, against a target of 1.2x.** `relay-chain` is
+1.10x on the farm's model 17, and the [refresh of hash tables](hash-table-prefetch.md#short-lived-entries) has since added 3%. With 8 shards, each mean is
+under 60 s, and the geometric mean is 4.4x.
+
+## One shard, with `--pgo`
+
+Full size, 600 virtual seconds, the new seeds 8211 to 8213, on a 32-vCPU EPYC VM (family 25, model 1). Both commits took turns of 100 ms on one vCPU. Up to 24 such pairs
+and some builds ran at once, so the machine was loaded as in a night. Times are user and system time. All 48 runs passed, and the delivery counts differ by under 0.2%.
+
+| Program | 7153d485 (s) | 3d91ec8e (s) | Speed | Against [the limit](#the-limit) |
+| --- | --- | --- | --- | --- |
+| `relay-chain` | 65.6, 69.5, 68.1 | 68.6, 70.0, 66.3 | 0.99 | 3.3x |
+| `tcp-proxy` | 53.0, 58.8, 53.0 | 53.1, 59.5, 52.8 | 1.00 | |
+| `video-fanout` | 228.1, 237.7, 233.8 | 229.7, 239.4, 235.4 | 0.99 | 4.2x |
+| `signalling` | 108.7, 107.7, 108.5 | 104.2, 103.2, 103.1 | 1.05 | 2.0x |
+| `srtp-forwarder` | 162.8, 167.7, 163.6 | 168.1, 169.3, 168.1 | 0.98 | |
+| `quic-chain` | 102.5, 99.8, 95.6 | 101.8, 98.5, 93.2 | 1.02 | |
+| `segment-cache` | 65.6, 64.1, 65.7 | 65.1, 64.7, 65.0 | 1.00 | |
+| `voice-rooms` | 70.5, 69.1, 63.8 | 70.3, 69.1, 63.7 | 1.00 | 6.2x |
+| **Geometric mean** | | | **1.00** | |
+
+| Also against 7153d485, on model 17 | Speed |
+| --- | --- |
+| `relay-chain`, `--pgo`, 400 virtual seconds, on a farm machine with 8 busy cores, 4 seeds | 1.09 to 1.11 |
+| The same, 600 s, on a busy 32-vCPU machine, 3 rounds | 1.13 (1.12-1.17) |
+| The same with the quick profile, 60 s | 1.01 (1.00-1.03) |
+| 100 small seeds of `relay-chain`, 3 rounds: quick; `--pgo` | 0.92 to 0.95; 0.92 to 0.95 |
+| A cold quick build of `relay-chain`, once: 302 against 378 CPU seconds | 0.80 |
+
+`cargo xtask bench-peers`, with `--release` on the model 1 machine when it was idle, in ns per delivery. The target is 3x.
+
+| Workload | relaysim | turmoil-net | Ratio | 361c2d8 on such a machine |
+| --- | --- | --- | --- | --- |
+| `nightly` | 588 (567-593) | 992 (948-1,015) | **1.7x** | 474, 2.3x |
+| `media` | 258 (254-269) | 539 (533-555) | **2.1x** | 187, 2.9x |
+
+### The loss that preceded it
+
+[f30e0f0c](#one-shard-before) had measured 0.88x, and `relay-chain` 0.81x, with the commits one after the other. Taking turns on one core, d206ca7b had these speeds:
+
+| Against 7153d485 | Model 1 | Model 17 |
+| --- | --- | --- |
+| `relay-chain`, `--release` | 0.95 (100 s); 0.96 without the hint | 1.10 (600 s, one round); 0.94 without the hint, on two cores |
+| `relay-chain`, `--pgo` | 0.91 (400 s) | 1.01 (600 s, farm, one round) |
+| `video-fanout`; `voice-rooms`, `--release` | 0.96; 0.99. Without the hint 0.98; 0.98 | Not run; 1.11 |
+
+So the loss was 1 to 9%. The rest of the first figure was not reproduced, and was probably drift. The [prefetch hint](prefetch-hint.md) hid the loss on model 17, and gains nothing on model 1.
+The profiles had no single cause: 1.8% of a run in the send path, for the counter of each direction, 1.4% in the poll loop, for the hash chains and the order per host, and
+the application's hash tables, whose refresh had been deleted.
+
+| Change | Own gain for `relay-chain`, `--pgo` |
+| --- | --- |
+| [No edge guards](edge-guards.md#no-guards-in-a-profile-guided-build) without automatic triggers | 1.08 on model 1, 1.11 on model 17 |
+| [Turns grouped by code](turn-order.md) | 1.00 to 1.03 |
+| A send prefetches its path before it copies the payload | 1.01 to 1.02, within the noise |
+| No read of the table of suspended threads at each wake, and no copies of a received address between layers | 1.04 together, net of the new preemption at locks and atomics. They were 4.4% and 2% of the samples |
+| The refresh of hash tables | 1.02 to 1.06 |
+
+### What stands in the way
+
+A delivery of `relay-chain` has 4,660 instructions and, in callgrind's model, 78 misses of the L1 data cache, 36 of a 512 KiB cache and 7 of a 2,048-entry TLB.
+In its last profile, the application's hash tables are about 14%, with the stall of the stores behind an insertion; issuing prefetches is 12%, mostly page walks; and dropping aborted tasks is 4%.
+No other instruction has over 1%. Removing instructions by itself gains little: no-ops in place of the edge guards gained nothing. These attempts did not gain:
+
+| Attempt | Speed |
+| --- | --- |
+| 5 or 8 pairs of a working set at arrival; 9 at the read; the set before the future; no stale first block | 0.98 to 1.02 |
+| The whole task at arrival (model 1) | 0.91 |
+| Loading the working set, the future or both into the L1 cache at the start of a poll (model 1) | 0.98 to 0.99 |
+| The `T1` hint for no prefetch; only at arrival; only for working sets (farm, against all) | 0.88; 0.93; 0.98 |
+| Prefetching thread-locals with 200 hosts | 0.98 to 0.99 |
+| A flow table of a quarter of the size | 0.98 to 1.00 |
+| Full scans a third as often; nearly three times as often | 0.98 to 1.02; 0.98 to 1.01 |
+| The sparse lines of a large future in its working set: `voice-rooms`; `video-fanout` (model 1) | 0.99; 0.99 |
+| glibc's vector loops instead of `rep movsb` and `rep stosb`: `tcp-proxy`; `signalling` | 1.01; 1.00 to 1.03 |
 
 ## The earlier measurement: campaigns of 7153d485
 
@@ -23,7 +94,7 @@ Shares are from `/proc/stat`. This was not repeated for f30e0f0c, which has anot
 
 The machines were busy, so the run itself was the bottleneck.
 
-## Method
+## The method for f30e0f0c
 
 An otherwise idle 32-vCPU AMD EPYC VM (family 25, model 1), whose host has other tenants. Builds have `--release` and **not `--pgo`**. The seven
 [programs](../benchmarks/programs/README.md) were built with `--workspace --all-features`, so QUIC and SRTP have fast cryptography. Each ran as
@@ -39,7 +110,7 @@ on 8 vCPUs each. **They have only two rounds**, because the experiment reached i
 Times are the verdict's `wall_seconds`, and speeds are ratios of means. All 82 runs passed. Each program's runs of one commit had the same first
 32 bits of the hash and the same delivery count, with 1 and with 8 shards. The commits' delivery counts differ by under 0.1%.
 
-## One shard
+## One shard, before
 
 | Program | Deliveries | 7153d485 (s) | f30e0f0c (s) | Speed | Speed in each round |
 | --- | --- | --- | --- | --- | --- |
@@ -55,7 +126,7 @@ Times are the verdict's `wall_seconds`, and speeds are ratios of means. All 82 r
 
 The target is 1.2x with none slower, defined with `--pgo`. These figures miss both parts. The programs vary together between rounds, which suggests
 load on the host, so the size of the loss is uncertain. But 22 of the 24 pairs are slower, and the ranges are disjoint for
-`relay-chain`, `video-fanout` and `srtp-forwarder`. **The cause is not known.** The 1.26x that the prefetch hint gave `video-fanout` on a busy
+`relay-chain`, `video-fanout` and `srtp-forwarder`. [Later measurements](#the-loss-that-preceded-it) found a smaller loss. The 1.26x that the prefetch hint gave `video-fanout` on a busy
 machine does not appear in the total.
 
 A UDP echo through relays, for 600 virtual seconds and 6.0e7 deliveries, ran beside them. It is not in this repository.
@@ -159,12 +230,13 @@ delivery (890; 1,750 for video), at the instruction rate of a run that fits the 
 
 ## Not measured
 
-- `--pgo` builds, other seeds, farm machines and other processors. One seed gives no p99.
-- A campaign of f30e0f0c, and so its phases, its long tail and its workers' shares.
-- Each change's own cost at full size, any profile of these runs, and their memory.
+- The eight programs with `--release` since f30e0f0c, and the seven of `benchmarks/programs` with `--pgo` on model 17. The refresh of hash tables is in none of these tables.
+- A campaign of a recent commit, and so its phases, its long tail, its p99 and its workers' shares.
 
 ## Open work
 
-1. Bisect the one-shard loss with full-size `relay-chain` on an idle machine, where it is steadiest. Alternate the builds on one core in short slices, which removes the drift between rounds.
-2. Time the prefetch hint on and off on an idle machine, and on each model of family 25. It is selected by family, and was timed only under load.
-3. Repeat this table with `--pgo`, and the campaign on a farm.
+1. Profile `media` and `nightly`, which have lost a quarter of their speed since 361c2d8, and the small runs. They are bound by the send path and the poll loop.
+2. Find where the other programs lose what omitting the guards gained. Time the preemption at locks and atomics by itself.
+3. Prefetch recipes from the training run were not built. A prototype gained 8% on `relay-chain` and 13% on `voice-rooms`, of which the scan has since taken 6 points for the latter.
+4. Tune prefetching on model 1, where the hint gains nothing. Time each prefetcher over 500 virtual seconds or more: shorter runs gave wrong answers.
+5. Omit [guards](edge-guards.md#open-work) from quick and release builds too.
