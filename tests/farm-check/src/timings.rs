@@ -101,7 +101,7 @@ pub fn format_timings(evidence: &Evidence) -> Result<String> {
     };
     let format_busy_share = |start: f64, end: f64| {
         let [busy_seconds, live_seconds] = count_core_seconds(start, end.min(duration));
-        format!("{:.0}%", 100.0 * busy_seconds / live_seconds)
+        if live_seconds == 0.0 { "-".to_owned() } else { format!("{:.0}%", 100.0 * busy_seconds / live_seconds) }
     };
     let [busy_seconds, live_seconds] = count_core_seconds(0.0, duration);
     let (live_core_count, limit) = (live_seconds / duration, duration * busy_seconds / live_seconds);
