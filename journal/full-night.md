@@ -1,5 +1,7 @@
 # The night of 50,000 full-size seeds
 
+The night has not run yet. A rehearsal at a fiftieth of its size puts its cost at about 900 core-hours with f133d490.
+
 ## Questions for a rehearsal
 
 One machine cannot answer these:
@@ -8,3 +10,79 @@ One machine cannot answer these:
 2. Does the new ledger keep its promises on separate machines, with the replicated stack, when workers are destroyed and cut off and the primary loses power?
 3. What do the start of the machines and the last seeds cost?
 4. Which processors do the machines have, and what does the build gain on them against 7153d485?
+
+## Method
+
+f133d490 ran on 16 virtual machines whose hosts had other tenants, for 40 core-hours in all.
+
+| Machines | Cores each | Programs |
+| --- | --- | --- |
+| 10, all AMD EPYC of family 25, model 17 | 8 | Eight workers with `--jobs 1`, named `machineN-0` to `machineN-7` |
+| 3 | 2 | The replicated stack |
+| 2 | 2 | A coordinator |
+| 1 | 4 | The client, and the [recording proxy](../docs/farm-check.md#on-separate-machines) of all requests |
+
+```sh
+relaysim run relay_chain --farm URLS --executable PGO_BUILD --seeds 0..1000 --parameter size=full --parameter bug=true
+relaysim-farm-check timings --history history.jsonl
+relaysim-farm-check check --history history.jsonl --farm URL --max-replay-count 100 CLIENT_OUTPUT...
+```
+
+The campaign was submitted 51 s before the workers started, so that they did not wait for the stack or the upload. One of their machines was destroyed after about 140 s, and
+another was cut off for 60 s from 220 s. The primary lost power at 360 s, and returned 40 s later. Ten machines instead of a fiftieth's three make one machine a tenth of the workers.
+
+A second campaign then ran 100,000 seeds of [the farm's simulation](farm-simulation.md), as a workload of short seeds. A coordinator and the new primary lost power,
+one machine was paused for 45 s, and the workers of another were killed.
+
+## Where the time went
+
+| | 1,000 full-size seeds | 100,000 short seeds |
+| --- | --- | --- |
+| Verdicts | 961 passed; 39 failed, with one cause | 99,846 passed; 154 failed |
+| Duration from the submission; from the workers' start | 944 s; 893 s | 531 s |
+| The farm's limit: the executions' 61,724 s per live worker, of which there were 73 since their start | 843 s | |
+| The hardware's limit: that, with each run at [its limit](where-the-time-goes.md#the-limit) of 21 s | 300 s | |
+| Half, 90% and all of the workers had started a run, after their own start | 5, 7 and 8 s | |
+| Half, 90% and all had ended their last run, from the submission | 911, 934 and 944 s | |
+| Seven machines without a fault, in the first 820 s: computing, kernel, steal, disk, idle | 97.4, 0.5, 1.5, 0 and 0.6% | |
+| Busy share of the workers per 10 s: outside faults; during the failover | 100%; 93 to 99% | 92 to 99%; 0 to 14% for 20 s |
+| A passing execution: mean, p50, p99, maximum | **59.0, 58.3, 78.7 and 83.6 s**; 42% of the passes exceed 60 s | 0.30, 0.27, 0.88 and 2.1 s, with the failures |
+| A failing execution: mean | 21.8 s | |
+| Why the last was last | It was among the last to start, and took 70 s | |
+| Second runs; those on another virtual machine | 88; 70 | 5,102 |
+
+The workers are busy, so the run's own time is the night's cost. The failover cost the full-size seeds little, because a worker only needs the ledger between two runs.
+
+The checker found **no violation** in 83,317 requests, of which 3,739 failed. 18 leases were lost, 32 results were rejected, and the longest stall was 33 s. It downloaded
+195 bundles, and 100 random ones replayed outside the farm. No hash differed.
+
+The short seeds took 640 bytes each in PostgreSQL, with their markers, 22 kinds of fault and dead rows. The history took 23 MB for the first campaign, so the night's will have about 1 GB.
+
+## The processor
+
+7153d485 and later builds, all with `--pgo`, alternated on one core in slices of 0.1 s. Each figure is one run of one seed.
+
+| Build | Machine | Virtual seconds | Speed against 7153d485 |
+| --- | --- | --- | --- |
+| d206ca7b | Two of four cores busy | 600 | 1.01 |
+| f133d490 | The same | 600 | 1.04 |
+| 3d91ec8e | All eight busy | 400 | 1.09, 1.10, 1.10, 1.11 |
+
+**A wrong guess:** f133d490 had gained 1.16x in runs of 80 virtual seconds. Short runs overstate the gain, so time the night's build at full length.
+
+## The cost
+
+| Part | Core-hours |
+| --- | --- |
+| 50 times the executions | 857 |
+| Runs that the faults destroy, and the idle workers during the last minute | About 15 |
+| Adding 125 machines: the ten here cost 9 core-minutes each | About 20 |
+| The stack, the coordinators and the client for an hour | About 15 |
+
+That is about 905 of 1,000 core-hours, and leaves just under a tenth to spare. The builds after f133d490 are some percent faster.
+
+## Open work
+
+- 5% of the passes and 4% of failures give about 4,400 second runs. With 125 machines, nearly all will be on another one; here a fifth were not, because the scheduler knows workers only by name.
+- The proxy, the coordinators and the stack have not served 1,000 real workers. At 80, the coordinators were 91% idle and the standbys 81%.
+- Save the ledger with `pg_dump` before the machines go, for the diagnosis.
