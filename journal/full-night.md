@@ -56,7 +56,7 @@ The workers are busy, so the run's own time is the night's cost. The failover co
 The checker found **no violation** in 83,317 requests, of which 3,739 failed. 18 leases were lost, 32 results were rejected, and the longest stall was 33 s. It downloaded
 195 bundles, and 100 random ones replayed outside the farm. No hash differed.
 
-The short seeds took 640 bytes each in PostgreSQL, with their markers, 22 kinds of fault and dead rows. The history took 23 MB for the first campaign, so the night's will have about 1 GB.
+The short seeds took 640 bytes each in PostgreSQL, with their markers, their counts of faults and any dead rows. The history took 23 MB for the first campaign, so the night's will have about 1 GB.
 
 ## The processor
 
