@@ -41,8 +41,14 @@ Shares of the profile before and after:
 | The new prefetch | | 5.9% |
 | The object prefetcher | 10.5% | 5.9% |
 
-Without the last change, the case gained 1.10x and 1.14x in two series of two alternating rounds, and the viewers without a subscriber 1.2x. The last change was within the noise
-of that machine. [production-cliffs.md](production-cliffs.md) has the final figures.
+By itself, in one executable with and without a `ret` at the start of `prefetch_idle_worker`. The median (range) of five alternating rounds of 60 virtual seconds on a busy machine, in ns per delivery:
+
+| 12,000 viewers | Without | With | Gain |
+| --- | --- | --- | --- |
+| With logs, spans and metrics | 2,763 (2,613-3,179) | 2,162 (2,078-2,366) | 1.28x |
+| Without them | 1,222 (1,048-1,384) | 1,134 (1,043-1,561) | Within the noise |
+
+The change of the object prefetcher was within the noise. [production-cliffs.md](production-cliffs.md) has the final figures.
 
 ## Wrong guesses
 

@@ -34,7 +34,7 @@ the builds alternate on one core. The machine (AMD family 25) had a load of abou
 | 12,000 viewers with gateways and access links | | 1,198 (1,117-1,214) | `plain` | 2.0 |
 | 12,000 viewers with logs, spans and metrics | | 2,179 (1,852-2,446) | `plain` | **3.6** |
 
-No ratio excludes the case's own work. The relays' metrics and maps alone make 160 clients 2.8 times `plain` (one run). The gain of the process prefetch, which earlier series had shown, is absent from this one.
+No ratio excludes the case's own work. The relays' metrics and maps alone make 160 clients 2.8 times `plain` (one run). The process prefetch [gains 1.28x by itself](process-prefetch.md#results), and why this series does not show that is unknown.
 In one run each at d206ca7b, the cases of overlapping link rules, connected sockets, exhausted ports, faults among 12,000 hosts, statics and counting allocators were at most 1.6 times their baselines.
 
 `cargo xtask bench-cliffs` repeats the main kinds with a simpler program; [the manual](../docs/performance.md#threads-and-many-hosts) has its figures.
