@@ -22,7 +22,7 @@ const MIN_PREFETCH_TIME: Duration = Duration::from_millis(25);
 /// The queue also outlasts this multiple of the recent time of an exchange, up to `MAX_PREFETCH_TIME`.
 const PREFETCH_LATENCY_FACTOR: u32 = 3;
 const MAX_PREFETCH_TIME: Duration = Duration::from_secs(2);
-/// If no seed starts for this time plus two mean run times, the queued ones are released to other workers.
+/// If no seed starts for this time plus two mean runs and downloads, the queued ones are released to other workers.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest time for which an error or the result of a trial waits for others to share its commit.
 const MAX_URGENT_DELAY: Duration = Duration::from_millis(50);
@@ -177,6 +177,7 @@ impl WorkerState {
             self.leases.get_mut(&id.lease_id).and_then(|progress| progress.running_tasks.get_mut(&id.seed))
         {
             *task = RunningTask { start_time: now, is_stalled: false };
+            self.last_start_time = now;
         }
     }
 
@@ -252,7 +253,7 @@ impl WorkerState {
     fn compute_queue_deadline(&self) -> Option<Duration> {
         let progress = self.leases.values().find(|progress| !progress.queued_seeds.is_empty())?;
         let mean_run_time = progress.lease.mean_run_time.unwrap_or_default();
-        Some(self.last_start_time + QUEUE_TIMEOUT + 2 * mean_run_time)
+        Some(self.last_start_time + QUEUE_TIMEOUT + 2 * (mean_run_time + progress.lease.options.download_time))
     }
 
     /// Returns when the next request is due. Each other method can change that.

@@ -95,7 +95,8 @@ impl Scheduler {
         };
         let mut ranking = None;
         while used_count < core_limit && !request.is_exiting {
-            let Some(index) = ranking.get_or_insert_with(|| shares.rank_shares(has_work).into_iter()).next() else {
+            let Some(index) = ranking.get_or_insert_with(|| shares.rank_shares(request, has_work).into_iter()).next()
+            else {
                 break;
             };
             let (share, result_set) = (&shares.shares[index], self.get_set(shares.shares[index].set_id));

@@ -6,6 +6,7 @@ use super::{ResultSet, Scheduler};
 use crate::seed_set::{count_range, to_range};
 use crate::{CampaignId, ExchangeRequest, Requirement, ResultSetId, get_machine_name};
 use itertools::Itertools;
+use relaysim_format::BuildId;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -19,6 +20,8 @@ const MIN_LEASE_WORK_PER_CORE: Duration = Duration::from_micros(100);
 const MAX_LEASE_SEED_COUNT: u64 = 10_000;
 /// A worker downloads a build only for this multiple of the download's time in work.
 const MIN_WORK_PER_DOWNLOAD: f64 = 2.0;
+/// A lease that pays for a download has at most this multiple of the executions that have ended.
+const MAX_EXTRAPOLATION_FACTOR: u64 = 16;
 /// This many machines get a campaign's seeds even so, because verification and quarantines need several.
 const MIN_MACHINE_COUNT: usize = 8;
 /// A worker keeps the bundles of short sampled passes in memory, so a lease has at most about this many.
@@ -38,6 +41,7 @@ pub(super) struct Share {
     pub set_id: ResultSetId,
     pub campaign_id: CampaignId,
     pub seeds: RangeInclusive<u64>,
+    build_id: BuildId,
     command_index: usize,
     is_canary: bool,
     core_count: u64,
@@ -112,13 +116,19 @@ impl Share {
 
 impl Shares {
     /// Returns the indexes of the shares that satisfy `predicate`, in the order of their claims to the next core: in the
-    /// command with the fewest cores for its priority, the campaign with the fewest.
-    pub fn rank_shares(&self, predicate: impl Fn(&Share) -> bool) -> Vec<usize> {
+    /// command with the fewest cores for its priority, the campaign with the fewest. A build that `request` has breaks a tie.
+    pub fn rank_shares(&self, request: &ExchangeRequest, predicate: impl Fn(&Share) -> bool) -> Vec<usize> {
         let mut shares = Vec::from_iter(self.shares.iter().enumerate().filter(|(_, share)| predicate(share)));
         shares.sort_by_cached_key(|(_, share)| {
             let command = &self.commands[share.command_index];
             let weighted_count = (command.core_count << 32) / u64::from(command.priority);
-            (weighted_count, !share.is_canary, command.tie_breaker, share.core_count)
+            (
+                weighted_count,
+                !request.cached_builds.contains(&share.build_id),
+                !share.is_canary,
+                command.tie_breaker,
+                share.core_count,
+            )
         });
         if let Some(oldest_index) = self.find_displaced_command() {
             let is_later = |(_, share): &(usize, &Share)| {
@@ -167,8 +177,13 @@ impl Shares {
             (MAX_SAMPLED_SEED_COUNT * 1_000_000 / u64::from(verification_ppm.max(1))).min(MAX_LEASE_SEED_COUNT);
         let RunTimes { count, failure_count, .. } = result_set.run_times;
         let max_size = max_size.min(MAX_FAILED_SEED_COUNT * count / failure_count.max(1));
+        // With other commands, the worker's next lease can need another build, so this one must pay for its download.
+        let needs_download = self.commands.len() > 1 && !request.cached_builds.contains(&result_set.options.build_id);
+        let download_work = result_set.options.download_time.mul_f64(MIN_WORK_PER_DOWNLOAD).min(MAX_LEASE_WORK);
+        let min_size =
+            if needs_download { download_work.as_secs_f64() / mean_seconds / f64::from(own_core_count) } else { 0.0 };
         // The mean of few executions is uncertain.
-        (size as u64).min(count).min(max_size).max(1)
+        (size as u64).min(count).max((min_size as u64).min(MAX_EXTRAPOLATION_FACTOR * count)).min(max_size).max(1)
     }
 }
 
@@ -193,6 +208,7 @@ impl Scheduler {
                     set_id: *set_id,
                     campaign_id,
                     seeds: to_range(campaign.options.seeds),
+                    build_id: result_set.options.build_id,
                     command_index,
                     is_canary: campaign.options.canary_of.is_some(),
                     core_count: 0,

@@ -3,6 +3,7 @@
 mod abandonment;
 mod batches;
 mod canary;
+mod contention;
 mod executions;
 mod faults;
 mod fencing;
