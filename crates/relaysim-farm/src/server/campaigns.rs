@@ -139,11 +139,14 @@ pub(super) async fn read_verdicts(
 ) -> JsonResult<VerdictPage> {
     let sums_passes = selection == VerdictSelection::Failures;
     let deadline = Instant::now() + if sums_passes { PROGRESS_INTERVAL } else { LONG_POLL_TIMEOUT };
+    let poll_permits = &state.poll_permits;
     let page = state.ledger.run_operation(|ledger| async move {
         let (mut poll_interval, mut last_count) = (if sums_passes { 5 } else { 1 } * MIN_POLL_INTERVAL, None);
         loop {
+            let permit = poll_permits.acquire().await;
             // Reading the state first ensures that no verdict of a stopped campaign is missed.
             let progress = ledger.read_progress(id).await?;
+            drop(permit);
             let (count, mut verdicts) =
                 (progress.failed_count + if sums_passes { 0 } else { progress.passed_count }, Vec::new());
             if last_count.replace(count) != Some(count) || !progress.is_active() {

@@ -68,6 +68,8 @@ struct ServerState {
     failure_queue: failure_queue::FailureQueue,
     build_cache: objects::BuildCache,
     build_checks: objects::BuildChecks,
+    /// Keeps an exchange from waiting for a connection behind the polls of all clients.
+    poll_permits: tokio::sync::Semaphore,
     /// One for each byte of the builds that are being uploaded.
     upload_permits: tokio::sync::Semaphore,
     summary_cache: pages::SummaryCache,
@@ -113,6 +115,7 @@ pub async fn serve_farm(
         store,
         build_cache: objects::create_build_cache(objects::BUILD_IDLE_TIMEOUT),
         build_checks: objects::create_build_checks(),
+        poll_permits: tokio::sync::Semaphore::new(ledger.get_max_connection_count().div_ceil(2) as usize),
         upload_permits: tokio::sync::Semaphore::new(objects::MAX_CONCURRENT_UPLOAD_BYTES),
         summary_cache: pages::create_summary_cache(),
         exchange_metrics,

@@ -147,10 +147,7 @@ impl Shares {
         let oldest = &self.commands[oldest_index];
         let later_commands =
             self.commands.iter().filter(|other| other.first_id != oldest.first_id && other.priority <= oldest.priority);
-        let (sum, max) =
-            later_commands.fold((0, 0), |(sum, max), other| (sum + other.core_count, other.core_count.max(max)));
-        // Leases are not preempted, so several of them need a margin.
-        (oldest.core_count < sum + (sum - max) / 2).then_some(oldest_index)
+        (oldest.core_count < later_commands.map(|other| other.core_count).sum()).then_some(oldest_index)
     }
 
     pub fn add_lease(&mut self, index: usize, lease: &LeaseRecord) {

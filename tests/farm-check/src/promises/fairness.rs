@@ -248,8 +248,7 @@ fn visit_choices(index: &Index, shares: &[Share], mut visit_choice: impl FnMut(C
             };
             let chosen_count =
                 chosen_members.iter().map(|share| share.certain_leases.count_open(send_index, response_index)).sum();
-            // The oldest command precedes the later ones without a higher priority until it has their cores together, and
-            // half of those beside the largest one's.
+            // The oldest command precedes the later ones without a higher priority until it has their cores together.
             if !is_one_command && chosen_members.iter().any(|share| share.campaign.id < other.campaign.id) {
                 let later_commands = commands.values().filter(|members| {
                     members[0].campaign.status["command_id"] != chosen.campaign.status["command_id"]
@@ -264,8 +263,7 @@ fn visit_choices(index: &Index, shares: &[Share], mut visit_choice: impl FnMut(C
                         index.timeline.count_unknown_cores(start_index.min(response_index), response_index);
                     members.iter().map(count_max_cores).sum::<u64>() + unknown_count
                 }));
-                let (sum, max) = (counts.iter().sum::<u64>(), counts.iter().copied().max().unwrap_or(0));
-                if chosen_count < sum + (sum - max) / 2 {
+                if chosen_count < counts.iter().sum() {
                     continue;
                 }
             }
