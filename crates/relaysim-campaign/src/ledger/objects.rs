@@ -4,6 +4,7 @@
 
 use super::{Ledger, commit};
 use crate::{CampaignError, ResultSetId};
+use bytes::Bytes;
 use futures_util::TryStreamExt;
 use itertools::Itertools;
 use relaysim_format::BuildId;
@@ -28,17 +29,21 @@ fn encode_keys(keys: &[String]) -> serde_json::Result<String> {
 }
 
 impl Ledger {
-    /// Returns after `bytes`, which must not be empty, is replicated under `key`.
-    pub async fn save_object(&self, key: &str, bytes: &[u8]) -> Result<(), CampaignError> {
-        let ((prefix, name), chunk_count) = (split_key(key), bytes.len().div_ceil(CHUNK_BYTES) as i64);
+    /// Returns after each of `objects`, whose bytes must not be empty, is replicated under its key.
+    pub async fn save_objects(&self, mut objects: Vec<(String, Bytes)>) -> Result<(), CampaignError> {
+        // Transactions that lock their rows in one order cannot deadlock.
+        objects.sort_by(|first, second| first.0.cmp(&second.0));
         let mut transaction = self.pool.begin().await?;
-        for (chunk_index, chunk) in (0_i64..).zip(bytes.chunks(CHUNK_BYTES)) {
-            let query = sqlx::query(
-                "INSERT INTO object_chunks VALUES ($1, $2, $3, $4, $5) ON CONFLICT (prefix, name, chunk_index)
-                 DO UPDATE SET chunk_count = excluded.chunk_count, bytes = excluded.bytes",
-            );
-            let query = query.bind(prefix).bind(name).bind(chunk_index).bind(chunk_count).bind(chunk.to_vec());
-            query.execute(&mut *transaction).await?;
+        for (key, bytes) in &objects {
+            let ((prefix, name), chunk_count) = (split_key(key), bytes.len().div_ceil(CHUNK_BYTES) as i64);
+            for (chunk_index, chunk) in (0_i64..).zip(bytes.chunks(CHUNK_BYTES)) {
+                let query = sqlx::query(
+                    "INSERT INTO object_chunks VALUES ($1, $2, $3, $4, $5) ON CONFLICT (prefix, name, chunk_index)
+                     DO UPDATE SET chunk_count = excluded.chunk_count, bytes = excluded.bytes",
+                );
+                let query = query.bind(prefix).bind(name).bind(chunk_index).bind(chunk_count).bind(chunk.to_vec());
+                query.execute(&mut *transaction).await?;
+            }
         }
         commit::commit_transaction(transaction).await
     }

@@ -4,8 +4,8 @@ mod admission;
 mod authorization;
 mod campaigns;
 mod client_version;
+mod commit_queue;
 mod exchange;
-mod failure_queue;
 mod ledger_pool;
 mod ledger_url;
 mod metrics;
@@ -30,9 +30,11 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::RustlsAcceptor;
+use commit_queue::CommitQueue;
 use futures_util::future::OptionFuture;
 use ledger_pool::LedgerPool;
 use relaysim_campaign::format_error;
+use relaysim_campaign::protocol::ReportedFailure;
 use relaysim_campaign::{CampaignError, LeasePolicy, Store};
 use relaysim_format::MAX_BUNDLE_BYTES;
 use std::borrow::Borrow;
@@ -65,7 +67,8 @@ struct ServerState {
     ledger: Arc<LedgerPool>,
     store: FarmStore,
     exchange_queue: exchange::ExchangeQueue,
-    failure_queue: failure_queue::FailureQueue,
+    /// Records failures when their bundles are uploaded, so that they count even if their workers send nothing further.
+    failure_queue: CommitQueue<ReportedFailure>,
     build_cache: objects::BuildCache,
     build_checks: objects::BuildChecks,
     /// Keeps an exchange from waiting for a connection behind the polls of all clients.
@@ -110,7 +113,7 @@ pub async fn serve_farm(
     let exchange_metrics = metrics::ExchangeMetrics::default();
     let state = ServerState {
         exchange_queue: exchange::ExchangeQueue::start(ledger.clone(), store.clone(), exchange_metrics.clone()),
-        failure_queue: failure_queue::FailureQueue::start(ledger.clone()),
+        failure_queue: objects::start_failure_queue(ledger.clone()),
         ledger: ledger.clone(),
         store,
         build_cache: objects::create_build_cache(objects::BUILD_IDLE_TIMEOUT),

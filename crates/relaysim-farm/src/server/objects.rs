@@ -1,5 +1,7 @@
 //! The transfer of builds and bundles. An upload is verified, and acknowledged only when it is durable.
 
+use super::commit_queue::CommitQueue;
+use super::ledger_pool::LedgerPool;
 use super::{ServerState, State, require_input};
 use crate::api::{BuildStatus, FAILURE_ORIGIN_HEADER};
 use crate::build_archive::{MAX_COMPRESSED_BUILD_BYTES, verify_compressed_build};
@@ -12,11 +14,12 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use percent_encoding::percent_decode;
-use relaysim_campaign::protocol::FailureOrigin;
+use relaysim_campaign::protocol::{FailureOrigin, ReportedFailure};
 use relaysim_campaign::store::{BundleKind, format_build_key, is_execution_key, parse_bundle_key};
 use relaysim_campaign::{CampaignError, ResultSetId};
 use relaysim_format::{BuildId, Bundle};
 use relaysim_runner::format_digest_suffix;
+use std::sync::Arc;
 use std::time::Duration;
 use tokio::task::spawn_blocking;
 
@@ -25,6 +28,7 @@ pub(super) const BUILD_IDLE_TIMEOUT: Duration = Duration::from_mins(5);
 pub(super) const MAX_CONCURRENT_UPLOAD_BYTES: usize = 256 << 20;
 /// A larger build is cached alone.
 const MAX_CACHED_BYTES: usize = 512 << 20;
+const MAX_FAILURES_PER_COMMIT: usize = 1024;
 const MIN_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Concurrent downloads of a build share one read of the store and one copy in memory.
@@ -54,6 +58,14 @@ pub(super) type BuildChecks = moka::future::Cache<BuildId, bool>;
 
 pub(super) fn create_build_checks() -> BuildChecks {
     BuildChecks::builder().time_to_live(Duration::from_mins(5)).build()
+}
+
+/// Uploads share a transaction, so at most one of those precedes an exchange.
+pub(super) fn start_failure_queue(pool: Arc<LedgerPool>) -> CommitQueue<ReportedFailure> {
+    CommitQueue::start(MAX_FAILURES_PER_COMMIT, move |failures| {
+        let pool = pool.clone();
+        async move { pool.run_committing_operation(|ledger| async move { ledger.record_failures(failures).await }).await }
+    })
 }
 
 pub(super) async fn verify_build(id: BuildId, compressed: Bytes) -> Result<(), CampaignError> {
@@ -171,7 +183,7 @@ pub(super) async fn upload_bundle(
     drop(bundle);
     state.store.save_object(&key, body).await.inspect_err(|error| tracing::warn!("cannot save {key}: {error}"))?;
     if let Some(report) = report {
-        state.failure_queue.record_failure(report).await?;
+        state.failure_queue.commit_item(report).await?;
     }
     Ok(())
 }

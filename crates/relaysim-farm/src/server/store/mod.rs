@@ -6,6 +6,7 @@ mod s3;
 pub use copy::{StoreCopy, copy_store};
 pub use s3::open_s3_store;
 
+use super::commit_queue::CommitQueue;
 use super::ledger_pool::LedgerPool;
 use bytes::Bytes;
 use futures_util::StreamExt;
@@ -17,6 +18,8 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 
 const MIN_WRITE_BYTES_PER_SECOND: u64 = 1 << 20;
+const MAX_QUEUED_OBJECT_BYTES: usize = 256 << 10;
+const MAX_OBJECTS_PER_COMMIT: usize = 64;
 const BUNDLE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Has the operations and the durability of a [`Store`].
@@ -24,22 +27,32 @@ const BUNDLE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) enum FarmStore {
     Separate(Store),
     /// The semaphore reserves some of the ledger's connections for exchanges and reads.
-    Ledger(Arc<LedgerPool>, Arc<Semaphore>),
+    /// Small objects share transactions.
+    Ledger(Arc<LedgerPool>, Arc<Semaphore>, Arc<CommitQueue<(String, Bytes)>>),
 }
 
 impl FarmStore {
     pub fn new(separate_store: Option<Store>, pool: &Arc<LedgerPool>) -> Self {
-        let permits = Semaphore::new(pool.get_max_connection_count().div_ceil(2) as usize);
-        separate_store.map_or_else(|| Self::Ledger(pool.clone(), permits.into()), Self::Separate)
+        if let Some(store) = separate_store {
+            return Self::Separate(store);
+        }
+        let permits = Arc::new(Semaphore::new(pool.get_max_connection_count().div_ceil(2) as usize));
+        // The queue needs no permit, for which it would wait behind all downloads.
+        let queue_pool = pool.clone();
+        let queue =
+            CommitQueue::start(MAX_OBJECTS_PER_COMMIT, move |objects| save_in_ledger(queue_pool.clone(), objects));
+        Self::Ledger(pool.clone(), permits, queue.into())
     }
 
     pub async fn save_object(&self, key: &str, bytes: Bytes) -> Result<(), CampaignError> {
         match self {
             Self::Separate(store) => store.save_object(key, bytes).await,
-            Self::Ledger(pool, permits) => {
+            Self::Ledger(.., queue) if bytes.len() <= MAX_QUEUED_OBJECT_BYTES => {
+                queue.commit_item((key.into(), bytes)).await
+            }
+            Self::Ledger(pool, permits, _) => {
                 let _permit = permits.acquire().await;
-                let transfer_time = Duration::from_secs(bytes.len() as u64 / MIN_WRITE_BYTES_PER_SECOND);
-                pool.run_on_primary(transfer_time, |ledger| async move { ledger.save_object(key, &bytes).await }).await
+                save_in_ledger(pool.clone(), vec![(key.into(), bytes)]).await
             }
         }
     }
@@ -47,7 +60,7 @@ impl FarmStore {
     pub async fn load_object(&self, key: &str) -> Result<Option<Vec<u8>>, CampaignError> {
         let (pool, _permit) = match self {
             Self::Separate(store) => return store.load_object(key).await,
-            Self::Ledger(pool, permits) => (pool, permits.acquire().await),
+            Self::Ledger(pool, permits, _) => (pool, permits.acquire().await),
         };
         let (mut bytes, mut chunk_index) = (Vec::new(), 0);
         loop {
@@ -74,7 +87,7 @@ impl FarmStore {
     pub async fn delete_objects(&self, keys: Vec<String>) -> Result<(), CampaignError> {
         match self {
             Self::Separate(store) => store.delete_objects(keys).await,
-            Self::Ledger(pool, _) => {
+            Self::Ledger(pool, ..) => {
                 pool.run_committing_operation(|ledger| async move { ledger.delete_objects(&keys).await }).await
             }
         }
@@ -83,7 +96,7 @@ impl FarmStore {
     pub async fn delete_page(&self, prefix: &str) -> Result<bool, CampaignError> {
         match self {
             Self::Separate(store) => store.delete_page(prefix).await,
-            Self::Ledger(pool, _) => {
+            Self::Ledger(pool, ..) => {
                 pool.run_committing_operation(|ledger| async move { ledger.delete_object_page(prefix).await }).await
             }
         }
@@ -114,6 +127,12 @@ impl FarmStore {
         requests.iter_mut().for_each(|request| reject_failures(request, "ledger", |key| !stored_keys.contains(key)));
         Ok(())
     }
+}
+
+async fn save_in_ledger(pool: Arc<LedgerPool>, objects: Vec<(String, Bytes)>) -> Result<(), CampaignError> {
+    let byte_count: usize = objects.iter().map(|(_, bytes)| bytes.len()).sum();
+    let transfer_time = Duration::from_secs(byte_count as u64 / MIN_WRITE_BYTES_PER_SECOND);
+    pool.run_on_primary(transfer_time, |ledger| async move { ledger.save_objects(objects).await }).await
 }
 
 fn list_bundle_keys(request: &ExchangeRequest) -> impl Iterator<Item = String> {
