@@ -15,6 +15,10 @@ use std::time::Duration;
 const MAX_DELETED_ROW_COUNT: i64 = 4096;
 /// The same for SQLite's free pages. It also bounds the growth of the write-ahead log on a full disk.
 const MAX_RELEASED_PAGE_COUNT: usize = 1024;
+/// SQLite searches its list of free pages for each one that it releases. With 4 GB of them, a step takes 10 s.
+const MAX_SEARCHED_PAGE_COUNT: i64 = 32_768;
+/// With more free pages, a ledger of at most 256 MiB is rewritten instead. A larger one keeps them for new rows.
+const MAX_REWRITTEN_PAGE_COUNT: i64 = 65_536;
 /// The age at which a pending upload can no longer be in progress.
 const MAX_UPLOAD_DURATION_MS: i64 = 24 * 3_600_000;
 /// Selects the result sets whose campaigns all stopped, and were last requested, by `$1`. It ends in its `HAVING` clause.
@@ -53,6 +57,12 @@ pub(super) async fn query_build_prefix(
 ) -> Result<String, CampaignError> {
     let query = sqlx::query_scalar("SELECT prefix FROM builds WHERE id = $1").bind(id.to_string());
     query.fetch_optional(connection).await?.ok_or_else(|| CampaignError::NotFound(format!("build {id}")))
+}
+
+/// Returns the numbers of the free and the used pages of a SQLite ledger.
+async fn count_pages(connection: &mut sqlx::AnyConnection) -> sqlx::Result<(i64, i64)> {
+    let sql = "SELECT freelist_count, page_count - freelist_count FROM pragma_freelist_count(), pragma_page_count()";
+    sqlx::query_as(sql).fetch_one(connection).await
 }
 
 impl Ledger {
@@ -112,11 +122,24 @@ impl Ledger {
         }
         transaction.commit().await?;
         if removal.is_complete && self.dialect.vacuum_pragma.is_some() {
+            self.rewrite_sparse_file().await?;
             // SQLite truncates its file only in a checkpoint. This kind waits for no reader.
             // On a full disk it can fail, and the objects must still be deleted.
             let _ = sqlx::query("PRAGMA wal_checkpoint(PASSIVE)").execute(&self.pool).await;
         }
         Ok(removal)
+    }
+
+    async fn rewrite_sparse_file(&self) -> Result<(), CampaignError> {
+        let (_write_guard, mut connection) = (self.pause_writes().await, self.pool.acquire().await?);
+        let (free_count, used_count) = count_pages(&mut connection).await?;
+        if free_count > MAX_SEARCHED_PAGE_COUNT
+            && used_count <= MAX_REWRITTEN_PAGE_COUNT
+            && let Err(error) = sqlx::query("VACUUM").execute(&mut *connection).await
+        {
+            tracing::warn!("the ledger keeps its {free_count} free pages for new rows, because VACUUM failed: {error}");
+        }
+        Ok(())
     }
 
     /// Returns a prefix whose objects can be deleted.
@@ -240,6 +263,9 @@ impl WriteTransaction {
     /// Shrinks the file of a SQLite ledger by a bounded amount. Returns whether it can have further free pages.
     async fn release_free_pages(&mut self) -> Result<bool, CampaignError> {
         let Some(pragma) = self.dialect.vacuum_pragma else { return Ok(false) };
+        if count_pages(&mut self.connection).await?.0 > MAX_SEARCHED_PAGE_COUNT {
+            return Ok(false);
+        }
         // The pragma returns one row for each page.
         let statement = sqlx::raw_sql(AssertSqlSafe(format!("{pragma}({MAX_RELEASED_PAGE_COUNT})")));
         Ok(statement.fetch_all(&mut *self.connection).await?.len() == MAX_RELEASED_PAGE_COUNT)

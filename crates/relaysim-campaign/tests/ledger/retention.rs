@@ -171,3 +171,15 @@ async fn prune_drops_passes_in_steps_and_keeps_their_totals() {
     assert_eq!(pass_counts, [4096, 104]);
     assert_eq!(fixture.ledger.read_history(campaign.id).await.unwrap().pruned_passes.unwrap().count_verdicts(), 4200);
 }
+
+#[tokio::test]
+async fn sqlite_ledger_with_many_free_pages_shrinks_in_few_steps() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("ledger.sqlite");
+    let ledger = Ledger::open_sqlite(&path).await.unwrap();
+    let sql = "CREATE TABLE padding AS SELECT zeroblob(140000000); DROP TABLE padding";
+    let pool = sqlx::SqlitePool::connect(path.to_str().unwrap()).await.unwrap();
+    sqlx::raw_sql(sql).execute(&pool).await.unwrap();
+    assert!(ledger.prune_campaigns(RetentionPolicy::default()).await.unwrap().is_complete);
+    assert!(path.metadata().unwrap().len() < 1 << 20);
+}
