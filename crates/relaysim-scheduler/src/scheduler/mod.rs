@@ -184,7 +184,10 @@ impl Scheduler {
 
     /// Returns the changes since the previous call, if there are any.
     pub fn take_changes(&mut self) -> Option<Vec<u8>> {
-        (self.state.workers.has_changes() || self.state.result_sets.has_changes()).then(|| self.encode_changes())
+        // Until a backward step is stored, no time elapses.
+        let has_stepped_back = self.state.clock.ledger_time_ms < self.stored_clock.ledger_time_ms;
+        (has_stepped_back || self.state.workers.has_changes() || self.state.result_sets.has_changes())
+            .then(|| self.encode_changes())
     }
 
     /// Like [`Self::take_changes`], but returns the changes from a new scheduler. They replace all earlier ones.

@@ -116,15 +116,19 @@ impl Share {
 
 impl Shares {
     /// Returns the indexes of the shares that satisfy `predicate`, in the order of their claims to the next core: in the
-    /// command with the fewest cores for its priority, the campaign with the fewest. A build that `request` has breaks a tie.
+    /// command with the fewest cores for its priority, the campaign with the fewest. A build that `request` has breaks a tie of commands.
     pub fn rank_shares(&self, request: &ExchangeRequest, predicate: impl Fn(&Share) -> bool) -> Vec<usize> {
         let mut shares = Vec::from_iter(self.shares.iter().enumerate().filter(|(_, share)| predicate(share)));
+        let mut needs_download = vec![true; self.commands.len()];
+        for (_, share) in shares.iter().filter(|(_, share)| request.cached_builds.contains(&share.build_id)) {
+            needs_download[share.command_index] = false;
+        }
         shares.sort_by_cached_key(|(_, share)| {
             let command = &self.commands[share.command_index];
             let weighted_count = (command.core_count << 32) / u64::from(command.priority);
             (
                 weighted_count,
-                !request.cached_builds.contains(&share.build_id),
+                needs_download[share.command_index],
                 !share.is_canary,
                 command.tie_breaker,
                 share.core_count,

@@ -179,3 +179,15 @@ fn idle_polls_write_nothing_and_keep_only_their_worker_live() {
     // `idle` needed five for its 90 polls, and each other worker one.
     assert_eq!(fixture.ledger.borrow().write_count, 7);
 }
+
+/// The polls of an idle worker change nothing else, so the step itself must be stored.
+#[test]
+fn lease_expires_after_a_backward_step_of_the_clock_while_only_idle_workers_poll() {
+    let fixture = Fixture::new(LONG_LEASES);
+    fixture.submit_seeds("7");
+    assert_eq!(fixture.acquire_seeds("lost", 1), [7]);
+    fixture.acquire_leases("idle", 0);
+    fixture.step_clock(-1000 * LONG_LEASES.lease_duration.as_millis() as i64);
+    fixture.advance_time(2, "idle");
+    assert_eq!(fixture.acquire_seeds("idle", 1), [7]);
+}

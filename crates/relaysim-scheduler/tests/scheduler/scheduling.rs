@@ -66,6 +66,16 @@ fn oldest_command_keeps_half_against_any_number_without_a_higher_priority() {
 }
 
 #[test]
+fn cached_build_breaks_no_tie_within_a_command() {
+    let fixture = Fixture::new(LONG_LEASES);
+    let campaigns = [1, 2].map(|id| fixture.submit_campaign(id, "0..1000", |_, options| options.command_id = 1));
+    let mut request = ExchangeRequest { idle_core_count: 4, ..fixture.create_request("a", 0, Vec::new()) };
+    request.cached_builds.insert(create_set_options(campaigns[0].set_id).build_id);
+    let leases = fixture.send_request(request).leases;
+    assert_eq!(leases.iter().filter(|lease| lease.campaign_id == campaigns[1].id).count(), 2);
+}
+
+#[test]
 fn later_campaign_does_not_wait_for_an_earlier_one() {
     let fixture = Fixture::new(LONG_LEASES);
     fixture.submit_seeds("0..50000");
