@@ -36,7 +36,7 @@ A review of these rules found two inexact ones. Each has a corruption that passe
 
 ## Recorded runs
 
-`run-peak-load.sh`, with 1,000 workers, leases of 6 s, and 1% of the messages repeated or lost. These precede the merging of small batches and the single upload of a failure.
+`run-peak-load.sh`, with 1,000 workers, leases of 6 s, and 1% of the messages repeated or lost. All but the last precede the merging of small batches and the single upload of a failure.
 
 | Ledger | Faults | Verdicts | Highest rate in 10 s | Rejected results | Longest stall | Violations |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -44,6 +44,7 @@ A review of these rules found two inexact ones. Each has a corruption that passe
 | SQLite | The same | 508,000 | | 53,400 | 9 s | 0 |
 | The stack, two coordinators | Those, and the primary killed, paused and cut off, a standby and all members killed | | 9,000/s | | Over 300 s | The stall above; no final read |
 | The same | The primary paused and cut off, and all members killed | 204,000 | | 132,116 | 79 s | 0 |
+| The same, after [the fix of the stall](ledger-limits.md) and those two changes | The same | 1,220,000 | | 57,508 | 47 s | 0 |
 
 - **The rate was limited by the machine.** The generator needs about 0.3 ms per verdict, so 50,000/s take 15 cores. `nice -5` changed nothing, because the kernel's autogroups divide the CPU by session.
 - The proxy used 78 s of CPU time for the 2.5 million verdicts, including its idle polls. That is 1.6 cores at 50,000/s, so it now has several threads.
@@ -59,7 +60,7 @@ The simulation ran about 4,500 seeds with shards. Its profile is flat; the large
 ## Open
 
 - Run `run-peak-load.sh` on idle machines at 50,000 verdicts/s, with all faults on the stack, and time the checker on 10^7 verdicts.
-- No test shows that a long log is replayed outside the transaction. Any other work of over 5 s within one would still stall the farm on PostgreSQL.
+- Any work of over 5 s within a transaction would still stall the farm on PostgreSQL.
 - Merged rows have no totals. So a submission that overlaps an earlier campaign without containing it decodes all shared passes within its transaction.
   Time that for 50,000 full-size passes.
 - Run 100,000 seeds of the simulation.

@@ -21,7 +21,7 @@ conflicts and revocations.
 | --- | --- |
 | A row per lease, worker and open seed | The statements of a transaction grow with its workers, which was the old limit |
 | A log of requests, replayed by each coordinator | Small, but every later release would have to replay it identically |
-| A log of changed records, one compressed row per transaction, and a snapshot when the log has 8 times its size | **Built.** Any coordinator catches up with one query. After a failed commit it discards its cache |
+| A log of changed records, one compressed row per transaction, and a snapshot when the log has 3 times its size (first 8) | **Built.** Any coordinator catches up with one query. After a failed commit it discards its cache |
 
 **The worker writes the verdict,** because only it has the bundle. The fence accepts that if the seed's executions are those of the grant.
 
@@ -89,16 +89,4 @@ and the load generator. The generator had `opt-level = 3`. A rate is the mean of
 - SQLite's thread takes 0.11 ms of a local seed. The profile puts the rest in the start of the process and the reading of its output.
 - The import of a real ledger of version 8 with 1,400 verdicts took under 0.6 s, and kept every hash. The file does not shrink without `VACUUM`.
 
-## Open
-
-- The missed targets above. For 10,000 workers, first move the generator to other machines. For the 200 campaigns, bound the memory of concurrent uploads.
-- The [independent check under load](ledger-check.md#open) did not reach the peak rate.
-- `cargo test` still uses the runner's pairwise `resolve_seed`. Moving it to the scheduler's needs that function in a crate that compiles quickly.
-- Trials exist only in the core: a result set without a `verification_rate` runs each index once. No spec has a list of trials yet.
-- Each failure is uploaded twice, provisionally and finally.
-- The history ignores campaigns that are active on a farm.
-- The import's speed on a large ledger, several coordinators at peak load, and 10^8 verdicts in one campaign have not been measured.
-- The import logs a damaged verdict, and then deletes it. Its tests for version 8 and PostgreSQL insert their rows by hand; the samples are SQLite files of versions 2 to 4.
-- No test runs a real worker whose replay meets a quarantine; the scheduler's tests set `replayed_machine` themselves.
-- An idle worker writes a heartbeat four times per lease duration instead of twice, so its test expects 5 writes instead of 3.
-- A hang that is reported again in a new request, such as a late copy of its upload, is compared again. Only a repeated request is ignored.
+[Closing the gaps](ledger-limits.md) has the later changes and figures, and the open work.

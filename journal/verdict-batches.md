@@ -38,7 +38,6 @@ digit after `prune --drop-passes`. The sum is now rounded to nanoseconds. The me
 
 ## Open
 
-- A run of over 5 s is a batch of one, with 690 bytes. Nothing merges old batches. A local campaign commits every 100 ms, and its
-  ledger had 187 to 208 bytes per seed after 6,000 seeds.
+- A run of over 5 s is a batch of one, with 690 bytes, until [it is merged](ledger-limits.md).
 - The coordinator decodes the batches for a client with `--message-format json`. The client could do that.
 - The load generator repeats 16 executions, so its 19 to 65 bytes per verdict understate real storage.
