@@ -49,6 +49,9 @@ listed the blocks of its chunk, and was a third of the added instructions of a s
 An independent test of 33 correct programs found the row on stopped clocks, and four kinds of spin loop that hung or took seconds: with `yield_now`, a ticket lock at a kill,
 tokio's `try_lock`, and a plain one. Their fix left a countdown set in a table that the next process reused, so 10 of 12 seeds had another hash with three shards. All 33 now pass 40 seeds.
 
+A kill or pause that waits for a descheduled poll delays the other faults of its tick, in that poll's shard only. The network had meanwhile entered the phase of the polls, so 7 of 12 seeds
+of `relay-chain` under a dense schedule had another hash with three shards. That phase now starts after the last fault.
+
 ## Results
 
 Failing seeds of 200, with only the set-up changed. Each fix passes 2,000 seeds.
@@ -86,6 +89,6 @@ measured separately, and neither was a quick build, in which a point is a call.
 - Locks and atomics in dependencies, and in path dependencies outside the workspace, are no points. A relay that is a published crate is only preempted at tokio's locks.
 - A guard that a task holds across an `await` counts for every poll of its process, and so disables most points meanwhile.
 - A spin loop in a dependency that has neither a hint nor a yield hangs if the holder is preempted.
-- A kill or pause that waits for a descheduled poll delays the other faults of its tick, in its own shard only. Equal hashes were checked only without traffic.
+- CI compares the hashes of one and three shards only without traffic. The case above of the network's phase has no test.
 - A thread that holds two locks is not preempted, so an inverted order below a third lock is not found.
 - A fault does not deschedule a thread that holds a lock, which is the convoy that production sees.

@@ -29,6 +29,8 @@ pub(super) fn apply_due_faults(tick: u64) {
         transition.fault.hosts.iter().for_each(|&host| apply_transition(&transition, host));
     }
     update_outdated_queues();
+    // Only the shard of a preempted poll waits for it, so the remaining faults must still precede the phase of the polls.
+    with_world(|world| (!world.executor.preemption.delays_interruption()).then(|| world.network.start_poll_phase()));
 }
 
 #[inline]

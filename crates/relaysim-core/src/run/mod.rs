@@ -115,7 +115,6 @@ fn get_current_tick() -> u64 {
 fn run_event_loop(timeout: Duration, timeout_tick: u64) -> RunResult {
     loop {
         apply_due_faults(get_current_tick());
-        with_world(|world| world.network.start_poll_phase());
         run_until_idle();
         // No switch may follow the last turn for a long time.
         with_world(|world| world.hooks.isolation.inspect(|isolation| isolation.check_modifications()));
