@@ -235,7 +235,9 @@ delivery (890; 1,750 for video), at the instruction rate of a run that fits the 
 
 ## Open work
 
-1. Profile `media` and `nightly`, which have lost a quarter of their speed since 361c2d8, and the small runs. They are bound by the send path and the poll loop.
+1. `media` and `nightly` have lost 28% and 19% of their speed since 361c2d8. One profile of `media` on model 17 has three costs that came with the independence of hosts: the hash chains 10%, the order of a
+   tick's arrivals 9%, and the counters of directions 6%. One addition to the sum in a send has 7.7 of the first 10 points, and may only wait for the payload's copy or hash. For the second,
+   arrivals could be ranked as turns are, so that they are already sorted. `nightly` and the small runs were not profiled.
 2. Find where the other programs lose what omitting the guards gained. Time the preemption at locks and atomics by itself.
 3. Prefetch recipes from the training run were not built. A prototype gained 8% on `relay-chain` and 13% on `voice-rooms`, of which the scan has since taken 6 points for the latter.
 4. Tune prefetching on model 1, where the hint gains nothing. Time each prefetcher over 500 virtual seconds or more: shorter runs gave wrong answers.
