@@ -111,17 +111,17 @@ Failures and seeds of each planted bug, with the default profile, until about 12
 | `volatile_deduplication` | 12 of 41 | 12 of 36 | 0.9 |
 | `dirty_read` | 12 of 477 | 12 of 579 | 1.2 |
 | `reused_request_id` | 12 of 88 | 12 of 77 | 0.9 |
-| `stuck_circuit_breaker` | 12 of 357 | 8 of 587 | 2.5 |
-| `stale_watch_revision` | 12 of 183 | 10 of 433 | 2.8 |
+| `stuck_circuit_breaker` | 69 of 2,257 | 30 of 1,438 | 1.5 |
+| `stale_watch_revision` | 62 of 2,097 | 31 of 1,226 | 1.2 |
 
-With 12 failures on each side, chance alone gives ratios from 0.4 to 2.3. `stale_table_reply` was therefore extended, and its ratio is between 1.25 and 2.0.
-The last two were not extended. A guess at the cause is that the generator can no longer start a fault within one lookahead of a packet.
+With 12 failures on each side, chance alone gives ratios from 0.4 to 2.3. The three bugs whose first ratios were 2.3 to 2.8 were therefore extended, and their
+rows include both samples. The ratio of `stale_table_reply` is between 1.25 and 2.0. A guess at the cause is that the generator can no longer start a fault within one lookahead of a packet.
 
 A small seed of `udp-system` takes 0.07 core-seconds on one shard, and 0.9 on four shards that share a core.
 
 ## Open work
 
-- Three planted bugs needed over 1.5 times the seeds with 4 shards. Measure the last two with 100 failures, and then one shard with the generator's reactions delayed.
+- `stale_table_reply` needs 1.6 times the seeds with 4 shards. Measure it on one shard with the generator's reactions delayed, to test the guess above.
 - Run `cargo xtask compare-shards` on full-size seeds, and on a third-party relay.
 - Filters and monitors share the test's random generators and thread-locals within a shard, so a filter that uses them depends on the shard count.
 - A filter or a monitor that reads its own copy of a static is not named if only other shards have modified it. The comparison with one shard reports it.
