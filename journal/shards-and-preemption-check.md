@@ -36,7 +36,9 @@ one primitive each, crossed with kinds of threads and faults, found most.
 - A log argument that takes a lock can still end a logged replay with `unsupported`. `replay` then warns and reports the run without
   logging, and `trace --log` reports a mismatch. To reproduce it, let five tasks of a host take a std `Mutex`, a parking_lot `RwLock` and a dashmap
   entry in turn, with an atomic operation under each, and then read all three in one `info!`. 2 of 12 seeds differ without any fault. The
-  cause is unconfirmed: `may_have_preempted_lock` may miss a lock that has passed to a woken waiter.
+  main cause is that `yield_to_preempted_threads` suspends a thread with a lock without calling `record_preempted_lock`. With that call, 7 of
+  100 seeds differed instead of 15 of 24; it still needs a regression test. Omitting statements for the rest of the instant did not help by
+  itself (31 of 60), and was not tried together with it. That function also ignores whether the held lock belongs to the test.
 - A loop without a spin hint on a dependency's `try_recv` is a `hang` if the sender is preempted.
 - A host's memory limit is not checked at the end of the run, so the last 100 ms of a live process do not count.
 - A log argument that reads a file under disk latency, or makes a call of `fail_call`, changes a logged replay, which names it.
