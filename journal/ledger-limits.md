@@ -55,8 +55,24 @@ cores that ran nothing else. *Busy* is about 10 cores of a machine with a load a
 - **The import** of 10^6 verdicts (760 MB, SQLite) took 17 s of CPU time and 34 MiB. Real ledgers of release 0.1.1 with an active campaign kept every field on
   both databases, finished with the hashes of a local campaign, and replayed their bundles. They are now samples.
 
+## Result
+
+Quiet, one run each. A rate is the mean of three intervals of 5 to 10 s after the first, with their range.
+
+| Workload | SQLite | PostgreSQL 15 | Target |
+| --- | --- | --- | --- |
+| 10,000 workers, with 5 to 7% idle time on the machine | 225,000/s (198,000 to 259,000) | 146,000/s (64,000 to 216,000), two coordinators | 100,000: met |
+| Every seed fails | 2,440/s (2,240 to 2,700) | 1,760/s | 1,000: met |
+| Page, history and `attach` with 10^8 passes | Under 0.1 s | Under 0.1 s | 10 s: met |
+| `prune --drop-passes` for those | 4.3 s (9.4 s busy) | 14 s | 10 s: **missed** on PostgreSQL |
+| 200 campaigns | No result: the script exceeded its limit of 115 s, which included writing the builds | | **Not shown** |
+
+SQL inserted the 10^8 passes, as 150,000 rows of 27 kB, beside the totals of a small real campaign. On the busy machine, with builds of 11 MB and a generator at a third of its speed,
+94 of the 200 campaigns ended within 91 s, with 22 downloads each, and the night kept 71% of its rate. Before a lease paid for its download, none ended within 77 s.
+
 ## Open
 
+- Measure the 200 campaigns and the coordinator's memory on a quiet machine, and 1,000 workers again. Profile the prune on PostgreSQL.
 - A local seed needs a fork server for 0.3 ms. 500,000/s needs a generator on several machines.
 - A campaign waits a lease duration for a lost worker, which can hold a failure that it has not uploaded.
 - Merged rows have no totals. A request for a part of an earlier range decodes them within its transaction, which PostgreSQL ends after 5 s.
