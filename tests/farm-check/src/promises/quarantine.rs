@@ -85,7 +85,12 @@ pub(super) fn check_quarantines(index: &Index, campaign: &Campaign, violations: 
         // A submission gives its seeds new attempts, so one seed can count again.
         let count_submissions =
             |result: &SeedResult| submission_indexes.iter().filter(|index| **index < result.send_index).count();
-        let seed_count = failures.map(|result| (result.seed, count_submissions(result))).unique().count();
+        // So does a late execution of a seed that has got its verdict meanwhile.
+        let is_reopened = |result: &SeedResult| {
+            result_set.get_seed(result.seed).list_leased_executions(result).any(|execution| execution.is_verdict)
+        };
+        let seed_count =
+            failures.map(|result| (result.seed, count_submissions(result), is_reopened(result))).unique().count();
         // A nondeterministic test makes healthy machines contradict each other, and so do two faulty ones.
         let is_contradicted = record.is_some_and(|record| {
             record.can_have_mismatch_streak(|other| !evidence.is_deterministic(campaign) || evidence.is_faulty(other))

@@ -204,6 +204,7 @@ const CORRUPTIONS: &[Corruption] = &[
         append_attempts(evidence, 11, create_error());
     }),
     (Quarantine, |evidence| append_divided_streak(evidence, true)),
+    (Quarantine, |evidence| append_quarantine_for_nine_seeds(evidence, false)),
     (Quarantine, |evidence| append_retries(evidence, "new")),
     (Quarantine, |evidence| append_contradicted_worker(evidence, 5, true)),
     (Quarantine, |evidence| append_contradicted_worker(evidence, 0, false)),
@@ -328,6 +329,7 @@ const VALID_EDITS: &[Corruption] = &[
     }),
     (Verification, |evidence| append_unreported_execution(evidence, 1, false)),
     (Quarantine, |evidence| append_divided_streak(evidence, false)),
+    (Quarantine, |evidence| append_quarantine_for_nine_seeds(evidence, true)),
     (Quarantine, |evidence| {
         append_exchange(evidence, WORKER).response = None;
         append_attempts(evidence, 10, create_error());
@@ -411,6 +413,16 @@ fn append_unreported_execution(evidence: &mut Evidence, generation: usize, is_mi
     let id = lease.id;
     append_result(evidence, WORKER, (id, NEW_SEED), Content::Verdict(verdict.clone()));
     evidence.campaigns[0].verdicts.push(verdict);
+}
+
+/// One of the seeds fails twice. If it `is_reopened`, it has got a verdict in between.
+fn append_quarantine_for_nine_seeds(evidence: &mut Evidence, is_reopened: bool) {
+    append_attempts(evidence, 9, create_error());
+    let lease = append_lease(evidence, WORKER, NEW_SEED);
+    lease.executions.insert(NEW_SEED, vec![Execution { is_verdict: is_reopened, ..create_execution("other") }]);
+    let id = lease.id;
+    append_result(evidence, WORKER, (id, NEW_SEED), create_error());
+    evidence.campaigns[0].status["quarantined_workers"] = json!([{ "worker": WORKER, "last_error": "disk error" }]);
 }
 
 /// Appends two leases of a campaign with two shards, on a worker with `core_count` cores, beside one core of another.
