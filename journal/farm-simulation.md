@@ -39,6 +39,20 @@ In all, about 26,000 seeds ran after the scheduler's fix, and none showed a lost
 | In `apply_fence`: no comparison with `changed_at_token` | 19 of 100 |
 | In `apply_fence`: a current lease decides seeds that it has lost | 3 of 1,100 |
 
+## 100,000 seeds
+
+A build of about 3af0da0e ran on a farm of 72 workers, for 8.2 core-hours. 99,846 seeds passed, and 5,102 second runs gave no mismatch. Another build can give a seed
+another run, so a pass on a later commit shows little. Instead, single fixes were applied to f133d490, which repeats most of those runs.
+
+| Failure | Seeds | Cause | Evidence |
+| --- | --- | --- | --- |
+| `Fairness` | 148 | The scheduler gave duplicates the cores that a sharded seed waited for; the checker counted a sharded lease as one core | Of 12 seeds, 11 failed with the corrected checker, and none once the scheduler's fix was added |
+| A campaign that never ends | 4 | A backward step of the ledger's clock was not stored while only idle workers polled, so no lease expired | A fifth seed of a later build had a stopped scheduler clock, and passed with only that fix |
+| `Quarantine`, late | 1 | The checker: a dead process's unknown lease | It passes with the corrected checker |
+| `Quarantine`, without a cause | 1 | The checker: a broken worker failed twice on one seed, which counts twice if a late execution has reopened it | Inferred from the worker's log and the code. The run was not reproduced with the correction |
+
+0d86c930 with the corrected `Fairness` then ran 6,600 seeds, of which only that fifth one failed. None of all these runs had a lost, second or wrong verdict.
+
 ## Open
 
 - [The independent check](ledger-check.md) added runs on several cores and two result sets of one spec, and tightened the checker. It lists what remains.

@@ -63,5 +63,5 @@ The simulation ran about 4,500 seeds with shards. Its profile is flat; the large
 - Any work of over 5 s within a transaction would still stall the farm on PostgreSQL.
 - Merged rows have no totals. So a submission that overlaps an earlier campaign without containing it decodes all shared passes within its transaction.
   Time that for 50,000 full-size passes.
-- Run 100,000 seeds of the simulation.
+- Repeat [the 100,000 seeds of the simulation](farm-simulation.md#100000-seeds) with all fixes.
 - The checker does not check the turn of a sharded campaign, trials, or the status of a refused request.
