@@ -7,10 +7,10 @@
 set -eu
 build=$(realpath "$1") ledger=$2 workload=$3 worker_count=$4 seconds=$5
 programs=${PROGRAM_DIRECTORY:-$PWD/target/release}
-ports=$(seq "${PORT:-7400}" $((${PORT:-7400} + ${COORDINATOR_COUNT:-1} - 1)))
+mapfile -t ports < <(seq "${PORT:-7400}" $((${PORT:-7400} + ${COORDINATOR_COUNT:-1} - 1)))
 # The clients stand for 200 machines, so their builds should not compete for the ledger's disk: put TMPDIR in memory.
 directory=$(mktemp -d) data_directory=$(mktemp -dp "$PWD/target")
-RELAYSIM_FARM=$(printf 'http://127.0.0.1:%s\n' $ports | paste -sd,)
+RELAYSIM_FARM=$(printf 'http://127.0.0.1:%s\n' "${ports[@]}" | paste -sd,)
 export RELAYSIM_TOKEN=0123456789abcdef0123456789abcdef RELAYSIM_FARM
 url=${RELAYSIM_FARM%%,*} header="Authorization: Bearer $RELAYSIM_TOKEN"
 trap 'kill $(jobs -p) 2> /dev/null; wait; rm -rf "$directory" "$data_directory"' EXIT
@@ -38,7 +38,7 @@ print(f"{sys.argv[1]}: {time.monotonic() - start_time:.2f} s, {peak_mib} MiB, ex
 }
 
 if [ "$ledger" != sqlite ]; then export RELAYSIM_LEDGER_URL=$ledger; fi
-for port in $ports; do
+for port in "${ports[@]}"; do
     "$programs/relaysim" farm coordinator --listen "127.0.0.1:$port" --data-directory "$data_directory" > "coordinator-$port.log" 2>&1 &
     coordinator_pid=$!
     until grep -qs Listening "coordinator-$port.log"; do sleep 0.2; done
@@ -77,7 +77,7 @@ if [ "$workload" = sharing ]; then
 fi
 wait "${load_pids[@]}"
 cat load-1.log
-echo "coordinator: $(ps -o times= -p $coordinator_pid | xargs) s of CPU, $(grep VmHWM /proc/$coordinator_pid/status | xargs)"
+echo "coordinator: $(ps -o times= -p "$coordinator_pid" | xargs) s of CPU, $(grep VmHWM "/proc/$coordinator_pid/status" | xargs)"
 
 read -r id verdict_count < <(find_largest_campaign)
 "$programs/relaysim" farm cancel "$id" > /dev/null 2>&1

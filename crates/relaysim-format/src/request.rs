@@ -24,7 +24,7 @@ pub struct RunSpec {
     /// The number of processes among which the hosts are divided.
     #[serde(default, skip_serializing_if = "ShardCount::is_one")]
     pub shard_count: ShardCount,
-    /// How they are divided. Without it, they are dealt out in order.
+    /// How they are divided. Without it, they are assigned in order.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shard_assignment: Option<ShardAssignment>,
     /// Whether a run with several shards ends early, and proposes a `shard_assignment`. Its summary is no verdict.

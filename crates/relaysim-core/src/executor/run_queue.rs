@@ -6,8 +6,8 @@
 //! The processes that have tasks form a batch, whose turns are sorted by a rank that each process draws. One that gets a
 //! task meanwhile joins the next batch. So no third process affects the order of two.
 //!
-//! In most instants of a large run, the turns that start with the same code are adjacent, which spares the instruction cache
-//! and the branch predictor. Each of two processes is still first with equal probability.
+//! In most instants of a large run, the turns that start with the same code are adjacent, which reduces instruction cache
+//! misses and branch mispredictions. Each of two processes is still first with equal probability.
 //!
 //! Each queue is kept as a uniformly random permutation, instead of being drawn from at each step. The distribution is
 //! the same, but the next entries are known early enough to be prefetched.

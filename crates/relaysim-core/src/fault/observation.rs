@@ -121,7 +121,7 @@ impl FaultInjector {
     pub(crate) fn enter_shard(&mut self, context: &mut FaultContext<'_>, lookahead: u64) {
         let lookahead = Duration::from_nanos(lookahead * context.timeline.clock.resolution_ns);
         let (topology, faults) = (context.get_topology(), &self.schedule.faults);
-        // The generator's triggers are never that quick, so its saved schedule gives each shard the same transitions.
+        // The generator's delays are never that short, so its saved schedule gives each shard the same transitions.
         let is_local = |scheduled: &ScheduledFault| {
             scheduled.trigger.as_ref().is_some_and(|trigger| trigger.delay < lookahead)
                 && topology.is_confined(scheduled)

@@ -46,7 +46,7 @@ fn sum_by_group(host_groups: &[u32], host_values: &[u64]) -> Vec<u64> {
 }
 
 impl<F: Fn(u64) -> Vec<u32>> HostGrouping<F> {
-    /// Follows `assignment` as far as the faults of the run allow. Without one, it deals out the hosts in order.
+    /// Follows `assignment` as far as the faults of the run allow. Without one, it assigns the hosts in order.
     pub(crate) fn apply_assignment(&self, assignment: Option<&ShardAssignment>) -> Assignment {
         let forced_groups = (self.group_hosts)(1);
         let is_applicable = |ShardAssignment { host_shards, .. }: &&ShardAssignment| {
