@@ -111,8 +111,24 @@ Wrong guesses:
 - Scheduling alone was expected to suffice. Concurrent groups also raise the disk's peak: 16 stacks have 13 GB of temporary files while the
   builds have 14 GB.
 - 16 stacks at once, beside the builds, overload the machine: in one of two runs, a write to etcd timed out before the test's first fault.
-  The limit is 8 again, which has not been timed.
+  With a limit of 8, a run took 19 min 46 s. See below for the disk.
 - Starting `xtask` directly, to avoid cargo's lock, lost `RUSTUP_TOOLCHAIN`, and a dependency's rust-toolchain.toml then selected a missing compiler.
 
 Not tried: one workspace for the examples (features would unify, such as both providers of rustls), a simulator that does not depend on the
 features of `syn` and `libc`, one build for the three fat-LTO fixtures, and smaller write-ahead logs in the stacks.
+
+## The stacks in memory
+
+The stack's tests kill processes, but never discard the page cache, so their databases are now in a private tmpfs, and 14 run at once. That removes their 13 GB and their `fsync` calls
+from the disk. Each of the 36 takes about 85 CPU-seconds, mostly in `curl`, `etcdctl`, Patroni and etcd. Polling less often would change the timing of fault tests, so it was not done.
+
+| Cold runs on 32 cores | Duration | CPU-minutes | Peak disk use, with temporary files |
+| --- | --- | --- | --- |
+| 48dd0155, with 1,883 tests. The main lint job ended at its first step | 17 min 35 s | 442 | 37 GB |
+
+No core was idle for 14 minutes. The rest was the groups `cargo` and `delegation`, whose builds run in sequence and had started late, because waiting tests held the slots.
+
+Copying a prebuilt target directory into each group cannot work: the rustflags contain that directory's path, for the sysroot and the linker scripts, so cargo compiles everything again.
+
+A profile of the tests without the stack had 70% of its samples in rustc and LLVM, and 14% in the CLI. Instances of `BTreeMap` are 22% of the core's unoptimized code and over 40% of the guard's,
+so fewer of them would shorten every build, also a user's. That was not tried.
