@@ -217,12 +217,16 @@ impl Stack {
     }
 
     fn call_etcd(&self, index: u16, arguments: &[&str]) -> String {
+        self.run_etcdctl(index, arguments).assert_exit_code(0).stdout
+    }
+
+    fn run_etcdctl(&self, index: u16, arguments: &[&str]) -> CommandOutput {
         let mut command = Command::new("etcdctl");
         command.env_clear().env("PATH", std::env::var_os("PATH").unwrap());
         command.args(["--cacert=ca.pem", "--cert=certificate.pem", "--key=key.pem", "--dial-timeout=60s"]);
         command.args(["--command-timeout=60s", "--endpoints", &format!("https://{}", format_address(index, 0))]);
         command.current_dir(self.get_member_directory(index).join("tls"));
-        run_command(command.args(arguments)).assert_exit_code(0).stdout
+        run_command(command.args(arguments))
     }
 
     fn read_patroni_key(&self, index: u16, name: &str) -> String {
