@@ -125,8 +125,13 @@ from the disk. Each of the 36 takes about 85 CPU-seconds, mostly in `curl`, `etc
 | Cold runs on 32 cores | Duration | CPU-minutes | Peak disk use, with temporary files |
 | --- | --- | --- | --- |
 | 48dd0155, with 1,883 tests. The main lint job ended at its first step | 17 min 35 s | 442 | 37 GB |
+| 03162784: the serial groups start earlier, and there are 42 slots instead of 32 | 19 min 29 s | 532 | 38 GB |
 
 No core was idle for 14 minutes. The rest was the groups `cargo` and `delegation`, whose builds run in sequence and had started late, because waiting tests held the slots.
+More slots were a wrong guess, and were reverted. The lint job explains only 13 of the 90 further CPU-minutes.
+
+In the second run, a stack test failed with `etcdserver: request timed out`. It pauses a member and then writes to etcd itself, and the write is lost if that member is etcd's leader.
+With the leader moved there first, the test failed 2 of 2 times. It now repeats the write, and passed 2 of 2.
 
 Copying a prebuilt target directory into each group cannot work: the rustflags contain that directory's path, for the sysroot and the linker scripts, so cargo compiles everything again.
 
