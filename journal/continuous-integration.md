@@ -131,7 +131,7 @@ No core was idle for 14 minutes. The rest was the groups `cargo` and `delegation
 More slots were a wrong guess, and were reverted. The lint job explains only 13 of the 90 further CPU-minutes.
 
 In the second run, a stack test failed with `etcdserver: request timed out`. It pauses a member and then writes to etcd itself, and the write is lost if that member is etcd's leader.
-With the leader moved there first, the test failed 2 of 2 times. It now repeats the write, and passed 2 of 2.
+With the leader moved there first, the test failed 2 of 2 times. With the write repeated, it passed 2 of 2. Only that error is accepted, and only once.
 
 Copying a prebuilt target directory into each group cannot work: the rustflags contain that directory's path, for the sysroot and the linker scripts, so cargo compiles everything again.
 

@@ -60,7 +60,11 @@ fn pause_backend(index: u16, backend_type: &str) -> Pid {
 fn promote_standby(stack: &Stack, standby_index: u16, receiver_id: Pid) {
     // If the caller has just paused etcd's leader, a write that is forwarded to it times out.
     let arguments = ["put", "/service/relaysim/leader", &format!("member-{standby_index}")];
-    wait_until(|| stack.run_etcdctl(standby_index, &arguments).exit_code == Some(0));
+    let output = stack.run_etcdctl(standby_index, &arguments);
+    if output.exit_code != Some(0) {
+        output.assert_contains("etcdserver: request timed out");
+        stack.call_etcd(standby_index, &arguments);
+    }
     stack.processes[&standby_index].wait_for_text("received promote request");
     kill_process(receiver_id, Signal::CONT).unwrap();
     wait_until(|| stack.find_members()[0] == standby_index);
