@@ -2,6 +2,14 @@
 
 The night has not run yet. A rehearsal at a fiftieth of its size puts its cost at about 900 core-hours with f133d490.
 
+## Questions for the night
+
+Only 1,000 real workers answer these, and 125 machines of 8 cores are the cheapest way to have them:
+
+1. Does each of 50,000 seeds get exactly one verdict while a tenth of the workers is destroyed, a tenth is cut off and the primary loses power?
+2. Do at least 3,000 second runs on other machines give equal hashes, and do 100 failures replay outside the farm?
+3. Does the night end within 1.05 times its executions' time per live worker, plus 2 minutes? If not, what do the workers wait for?
+
 ## Questions for a rehearsal
 
 One machine cannot answer these:
