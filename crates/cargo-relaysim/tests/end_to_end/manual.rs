@@ -175,11 +175,12 @@ fn relative_links_resolve() {
 }
 
 #[test]
-fn readme_links_to_every_example() {
+fn manual_links_to_every_example() {
+    let page = parse_page(get_repository_root().join("docs/examples.md"));
     for entry in fs::read_dir(get_repository_root().join("examples")).unwrap() {
-        let directory = Path::new("examples").join(entry.unwrap().file_name());
-        let is_linked = PAGES[0].links.iter().any(|link| Path::new(link).starts_with(&directory));
-        assert!(is_linked, "README.md does not link to {}", directory.display());
+        let directory = Path::new("../examples").join(entry.unwrap().file_name());
+        let is_linked = page.links.iter().any(|link| Path::new(link).starts_with(&directory));
+        assert!(is_linked, "docs/examples.md does not link to {}", directory.display());
     }
 }
 
