@@ -2,6 +2,7 @@
 
 use crate::diagnostic::print_diagnostic;
 use crate::duration::parse_nanoseconds;
+use crate::executor_selection::ExecutorArguments;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::log_selection::LogSelection;
 use crate::output_file::check_output_path;
@@ -12,10 +13,11 @@ use relaysim_format::Capture;
 use relaysim_report::{BranchPoint, Causality, Explanation, render_explanation_page};
 use relaysim_runner::{format_virtual_time, render_failure, write_durably};
 use std::io::{self, Write};
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 
 #[derive(clap::Args)]
+#[command(mut_group("ExecutorArguments", |group| group.requires("causality")))]
 pub struct Arguments {
     #[command(flatten)]
     bundle: BundleArguments,
@@ -38,10 +40,8 @@ pub struct Arguments {
     #[arg(long = "window", value_name = "DURATION", default_value = "5s", value_parser = parse_nanoseconds)]
     #[arg(requires = "causality")]
     max_window_ns: u64,
-    /// The number of concurrent branches [default: the number of cores]
-    #[arg(short = 'j', long = "jobs", value_name = "N", value_parser = crate::run::parse_job_count)]
-    #[arg(requires = "causality")]
-    job_count: Option<NonZeroUsize>,
+    #[command(flatten)]
+    executor: ExecutorArguments,
     /// Save the bundle of a branch that is equal until the decisive window and lacks the failure
     #[arg(long = "save-branch", value_name = "FILE", requires = "causality")]
     branch_path: Option<PathBuf>,
@@ -113,7 +113,7 @@ fn run_branches(arguments: &Arguments, run: &RecordedRun, explanation: &Explanat
         return Err(CommandError::from_usage(error));
     }
     let options = CausalityOptions {
-        job_count: arguments.job_count.unwrap_or_else(crate::run::count_cores),
+        timeout: None,
         branch_count: arguments.branch_count,
         max_window_ns: arguments.max_window_ns,
         needs_counterexample: arguments.branch_path.is_some(),
@@ -128,7 +128,8 @@ fn run_branches(arguments: &Arguments, run: &RecordedRun, explanation: &Explanat
         );
     };
     let executable = run.open_executable()?.with_shared_prefixes();
-    let (causality, counterexample) = measure_causality(&executable, &run.bundle, &options, print_point)
+    let executor = arguments.executor.create_executor(&executable, run.bundle.build_id)?;
+    let (causality, counterexample) = measure_causality(&executable, &*executor, &run.bundle, &options, print_point)
         .map_err(|error| arguments.log.convert_error(error))?;
     match (&arguments.branch_path, counterexample) {
         (Some(path), Some(bundle)) => {

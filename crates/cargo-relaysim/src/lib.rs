@@ -7,6 +7,7 @@ mod completions;
 mod debugger;
 mod diagnostic;
 mod duration;
+mod executor_selection;
 mod exit;
 mod explain;
 mod export;

@@ -1,19 +1,18 @@
 //! `relaysim shrink`: writes a smaller schedule with the same failure, and its bundle.
 
 use crate::diagnostic::print_diagnostic;
+use crate::executor_selection::ExecutorArguments;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
-use crate::farm::trials::FarmTrialExecutor;
 use crate::output_file::check_output_path;
 use crate::recorded_run::{BundleArguments, RecordedRun, save_bundle};
 use anyhow::{Result, ensure};
 use relaysim_debug::{
-    DebugError, FailureRate, LocalTrialExecutor, Recommendation, Reliability, ShrinkOptions, ShrinkResult,
-    TrialExecutor, shrink_failure,
+    DebugError, FailureRate, Recommendation, Reliability, ShrinkOptions, ShrinkResult, shrink_failure,
 };
 use relaysim_format::{Bundle, FaultSchedule, format_schedule};
 use relaysim_runner::{escape_control_characters, format_virtual_time, render_failure, write_durably};
 use std::io::{self, Write};
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -30,15 +29,8 @@ pub struct Arguments {
     /// The schedule file to write. The new bundle is written beside it, with the extension .bundle
     #[arg(long, short, value_name = "FILE")]
     output: PathBuf,
-    /// The number of concurrent runs [default: the number of cores]
-    #[arg(short = 'j', long = "jobs", value_name = "N", value_parser = crate::run::parse_job_count)]
-    job_count: Option<NonZeroUsize>,
-    /// Run the trials on the farm with these coordinators, separated by commas. The token is read from RELAYSIM_TOKEN
-    #[arg(long = "farm", value_name = "URL", value_delimiter = ',', conflicts_with = "job_count")]
-    farm_urls: Vec<relaysim_farm::Url>,
-    /// The weight of this command's share of the farm's workers
-    #[arg(long, value_name = "WEIGHT", default_value = "1", value_parser = crate::run::parse_priority, requires = "farm_urls")]
-    priority: NonZeroU32,
+    #[command(flatten)]
+    executor: ExecutorArguments,
     /// The number of seeds to try with each schedule; one whose run is shorter gets up to four times as many
     #[arg(long, value_name = "N", default_value = "8", value_parser = parse_seed_count)]
     seeds_per_candidate: NonZeroU32,
@@ -60,13 +52,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let (schedule_path, bundle_path) = (&arguments.output, &arguments.output.with_extension("bundle"));
     let larger_path = &arguments.output.with_extension("regression.toml");
     check_paths(&run, [schedule_path, larger_path], bundle_path).map_err(CommandError::from_usage)?;
-    let executor: &dyn TrialExecutor = match &arguments.farm_urls[..] {
-        [] => &LocalTrialExecutor {
-            executable: &executable,
-            job_count: arguments.job_count.unwrap_or_else(crate::run::count_cores),
-        },
-        urls => &FarmTrialExecutor::connect(urls, run.bundle.build_id, executable.path(), arguments.priority)?,
-    };
+    let executor = arguments.executor.create_executor(&executable, run.bundle.build_id)?;
     let options = ShrinkOptions {
         seeds_per_candidate: arguments.seeds_per_candidate,
         weakens_faults: !arguments.keeps_strength,
@@ -94,7 +80,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
             .map_err(|error| DebugError::Output(io::Error::other(error)))
     };
     let ShrinkResult { bundle, run_count, is_timed_out, reliability } =
-        shrink_failure(&executable, executor, &run.bundle, options, &save_progress)?;
+        shrink_failure(&executable, &*executor, &run.bundle, options, &save_progress)?;
 
     let faults = &bundle.summary.schedule.faults;
     let (original_count, elapsed) = (run.bundle.summary.schedule.faults.len(), start_time.elapsed());

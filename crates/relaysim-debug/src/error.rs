@@ -24,6 +24,8 @@ pub enum DebugError {
     UnknownEvent { index: u64 },
     #[error(transparent)]
     Attempt(#[from] AttemptError),
+    #[error("the timeout passed before the branches had ended")]
+    BranchTimeout,
     #[error("the farm did not run the trials: {0}")]
     Farm(String),
     #[error("cannot read the saved trace {path}: {error}; without that file, the trace is regenerated")]

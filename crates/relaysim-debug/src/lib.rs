@@ -9,7 +9,6 @@ mod event_names;
 mod explain;
 mod name_history;
 mod open;
-mod search;
 mod shrink;
 mod source;
 mod task_list;
@@ -27,4 +26,6 @@ pub use shrink::{FailureRate, Recommendation, Reliability, ShrinkOptions, Shrink
 pub use source::{TraceSource, get_trace_path, save_full_trace};
 pub use task_list::list_tasks;
 pub use trace::{TraceFormat, TraceQuery, TraceTotals, write_trace};
-pub use trial_executor::{LocalTrialExecutor, TrialExecutor, TrialList};
+pub use trial_executor::{
+    BundleLoader, LocalTrialExecutor, ResultHandler, TrialExecutor, TrialList, TrialResult, TrialTarget,
+};

@@ -19,4 +19,4 @@ pub use server::{
     open_s3_store, serve_farm,
 };
 pub use token::Token;
-pub use trial_results::{TrialResult, TrialResults};
+pub use trial_results::TrialResults;

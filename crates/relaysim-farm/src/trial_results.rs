@@ -2,18 +2,7 @@
 
 use crate::FarmClient;
 use relaysim_campaign::{CampaignError, CampaignKey, CampaignSpec, VerdictAudit, VerdictCursor, VerdictSelection};
-use relaysim_format::{Bundle, FailureCause};
-
-/// How one trial ended.
-#[derive(Clone, Debug, PartialEq)]
-pub struct TrialResult {
-    /// Its index in the list.
-    pub index: usize,
-    /// `None` if it passed, reached its cutoff, or has an input that the test rejects.
-    pub failure: Option<FailureCause>,
-    /// The key of the failure's bundle. No second execution has confirmed that.
-    pub bundle_key: Option<String>,
-}
+use relaysim_format::Verdict;
 
 /// A submitted list of trials. It continues on the farm until it ends or is cancelled.
 pub struct TrialResults {
@@ -31,7 +20,9 @@ impl TrialResults {
     }
 
     /// Waits for further results, in the order of their commits. Returns `None` once each trial has had one.
-    pub async fn receive_results(&mut self) -> Result<Option<Vec<TrialResult>>, CampaignError> {
+    ///
+    /// The `seed` of a result is its index in the list. No second execution has confirmed a failure.
+    pub async fn receive_results(&mut self) -> Result<Option<Vec<Verdict>>, CampaignError> {
         while self.remaining_count > 0 {
             let page = self.client.read_verdicts(self.campaign.id, VerdictSelection::All, self.cursor).await?;
             self.audit.check_identity(&page.progress)?;
@@ -46,23 +37,11 @@ impl TrialResults {
                     self.remaining_count
                 )));
             }
-            let results = Vec::from_iter(page.verdicts.into_iter().map(|verdict| TrialResult {
-                index: verdict.seed as usize,
-                failure: verdict.outcome.failure,
-                bundle_key: verdict.bundle_key,
-            }));
-            if !results.is_empty() {
-                return Ok(Some(results));
+            if !page.verdicts.is_empty() {
+                return Ok(Some(page.verdicts));
             }
         }
         Ok(None)
-    }
-
-    /// Downloads the bundle of `result`, if that is a failure.
-    pub async fn load_bundle(&self, result: &TrialResult) -> Result<Option<Bundle>, CampaignError> {
-        let Some(key) = &result.bundle_key else { return Ok(None) };
-        let bytes = self.client.load_bundle(key).await?;
-        Bundle::decode(&bytes).map(Some).map_err(|error| CampaignError::DamagedObject(format!("{key}: {error}")))
     }
 
     /// Stops the trials that have no result yet.

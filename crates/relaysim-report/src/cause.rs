@@ -122,8 +122,8 @@ impl CauseKey {
     }
 
     /// Returns whether `failure`, which is from the same build, has this cause.
-    pub fn is_cause_of(&self, failure: &Failure) -> bool {
-        let other = Self::from_failure(failure);
+    pub fn is_cause_of(&self, failure: &FailureCause) -> bool {
+        let other = Self::new(failure);
         // The hang of an older build has no digest, and a random line.
         if self.kind == FailureKind::Hang && self.task_digest.is_none() && other.task_digest.is_none() {
             return other.kind == self.kind && other.message_pattern == self.message_pattern;

@@ -97,7 +97,9 @@ fn hang_continues_the_causes_that_an_earlier_release_stored_for_its_lines() {
         task_digest,
         ..create_failure(&format!("a.rs:{line}"), Some(line))
     };
-    assert!(relaysim_report::CauseKey::from_failure(&create_hang(1, None)).is_cause_of(&create_hang(2, None)));
+    assert!(
+        relaysim_report::CauseKey::from_failure(&create_hang(1, None)).is_cause_of(&(&create_hang(2, None)).into())
+    );
     let mut history = TestHistory::default();
     history.add_campaign(create_report("a", 10, &[create_hang(1, None), create_hang(2, None)]).to_record());
     let mut report = create_report("b", 10, &[create_hang(3, Some(7))]);

@@ -20,12 +20,15 @@ pub struct Trial {
     pub shard_assignment: Option<ShardAssignment>,
     /// The run ends without a failure at its first checkpoint after this virtual time.
     pub cutoff: Duration,
+    /// Whether a worker saves the bundle of a pass too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub saves_pass: bool,
 }
 
 impl Trial {
     /// Returns its request, with the test, the parameters and the shard count of `spec`.
     pub fn create_request(&self, spec: &RunSpec, hang_timeout: Duration) -> RunRequest {
-        let Self { seed, schedule, branch, shard_assignment, cutoff: _ } = self.clone();
+        let Self { seed, schedule, branch, shard_assignment, .. } = self.clone();
         let (test, parameters, shard_count) = (spec.test.clone(), spec.parameters.clone(), spec.shard_count);
         RunRequest {
             hang_timeout,

@@ -5,28 +5,39 @@ use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult};
 use crate::run::FIRST_CONTACT_TIMEOUT;
 use relaysim_campaign::{CampaignError, CampaignSpec, TrialRequest, format_error};
-use relaysim_debug::{DebugError, TrialExecutor, TrialList};
+use relaysim_debug::{BundleLoader, DebugError, ResultHandler, TrialExecutor, TrialList, TrialResult, TrialTarget};
 use relaysim_farm::{FarmClient, TrialResults, Url};
-use relaysim_format::{BuildId, Bundle};
-use std::collections::BTreeMap;
-use std::num::NonZeroU32;
+use relaysim_format::{BuildId, Bundle, Verdict};
+use relaysim_runner::Cancellation;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::{Duration, Instant};
-use tokio::runtime::Runtime;
+use tokio::runtime::{Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
 /// Without a cancellation, the remaining trials only cost the workers' time.
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(2);
+/// Without a count of the workers, a search only has another width.
+const WORKER_LIST_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Its methods block, so they cannot be called from a task.
 pub struct FarmTrialExecutor {
     client: FarmClient,
-    build_path: PathBuf,
     priority: NonZeroU32,
+    max_job_count: NonZeroUsize,
     shutdown: CancellationToken,
-    runtime: Runtime,
+    runtime: Handle,
+    /// What a command supplies itself: the file of the build, and the owner of `runtime`.
+    command_resources: Option<(PathBuf, Runtime)>,
 }
 
 impl FarmTrialExecutor {
+    /// Returns an executor for builds that the farm has. `shutdown` ends its calls with an error.
+    pub fn new(client: FarmClient, runtime: Handle, shutdown: CancellationToken, priority: NonZeroU32) -> Self {
+        Self { client, priority, max_job_count: NonZeroUsize::MAX, shutdown, runtime, command_resources: None }
+    }
+
     /// Uploads the build at `build_path` unless the farm has it.
     pub fn connect(urls: &[Url], build_id: BuildId, build_path: &Path, priority: NonZeroU32) -> CommandResult<Self> {
         let (client, runtime) = (create_client(urls)?, Runtime::new().map_err(CommandError::from_infrastructure)?);
@@ -38,66 +49,100 @@ impl FarmTrialExecutor {
             client.upload_build(build_id, build_path).await?;
             crate::shutdown::listen_for_shutdown().map_err(CommandError::from_infrastructure)
         })?;
-        Ok(Self { client, build_path: build_path.into(), priority, shutdown, runtime })
+        let executor = Self::new(client, runtime.handle().clone(), shutdown, priority);
+        Ok(Self { command_resources: Some((build_path.into(), runtime)), ..executor })
+    }
+
+    /// Makes searches plan for at most `max_job_count` concurrent trials, instead of one per core of the farm.
+    pub fn with_max_job_count(self, max_job_count: NonZeroUsize) -> Self {
+        Self { max_job_count, ..self }
+    }
+
+    /// Returns `None` if `cancellation` is set first.
+    fn wait_for<T>(
+        &self,
+        cancellation: &Cancellation,
+        operation: impl Future<Output = Result<T, CampaignError>>,
+    ) -> Result<Option<T>, DebugError> {
+        let mut operation = pin!(self.shutdown.run_until_cancelled(operation));
+        while !cancellation.is_cancelled() {
+            let poll = async { tokio::time::timeout(TrialList::POLL_INTERVAL, &mut operation).await };
+            if let Ok(result) = self.runtime.block_on(poll) {
+                let result = result.ok_or_else(|| DebugError::Farm("a signal has cancelled them".into()))?;
+                return result.map(Some).map_err(|error| DebugError::Farm(format_error(&error)));
+            }
+        }
+        Ok(None)
     }
 
     async fn submit_trials(&self, list: TrialList<'_>) -> Result<TrialResults, CampaignError> {
-        let Bundle { build_id, description, spec, .. } = list.original;
+        let TrialTarget { build_id, description, spec, hang_timeout } = list.target;
         let spec = CampaignSpec {
             parameters: spec.parameters.clone(),
             shard_count: spec.shard_count,
             description: description.clone(),
             ..CampaignSpec::new(*build_id, spec.test.clone())
         };
-        let request = TrialRequest::new(spec, list.trials, list.hang_timeout, self.priority);
+        let request = TrialRequest::new(spec, list.trials, *hang_timeout, self.priority);
         loop {
-            match self.client.submit_trials(&request).await {
+            match (self.client.submit_trials(&request).await, &self.command_resources) {
                 // `farm prune` has deleted the build.
-                Err(error) if error.is_not_found() => self.client.upload_build(*build_id, &self.build_path).await?,
-                result => return result,
+                (Err(error), Some((path, _))) if error.is_not_found() => {
+                    self.client.upload_build(*build_id, path).await?
+                }
+                (result, _) => return result,
             };
         }
     }
 
-    /// Visits the results in the order of their trials, so that the choice does not depend on the workers' speeds.
-    async fn select_failure(
-        &self,
+    fn create_loader(&self, key: String) -> BundleLoader<'_> {
+        Box::new(move || {
+            let bytes = self
+                .wait_for(&Cancellation::new(), self.client.load_bundle(&key))?
+                .expect("the download is never cancelled");
+            Bundle::decode(&bytes).map_err(|error| DebugError::Farm(format!("{key} is damaged: {error}")))
+        })
+    }
+
+    fn visit_results<'a>(
+        &'a self,
         results: &mut TrialResults,
-        is_selected: &(dyn Fn(Option<&Bundle>) -> bool + Sync),
-    ) -> Result<Option<(usize, Bundle)>, CampaignError> {
-        let (mut pending_results, mut index) = (BTreeMap::new(), 0);
-        while let Some(page) = results.receive_results().await? {
-            pending_results.extend(page.into_iter().map(|result| (result.index, result)));
-            while let Some(result) = pending_results.remove(&index) {
-                let bundle = results.load_bundle(&result).await?;
-                if is_selected(bundle.as_ref()) && bundle.is_some() {
-                    return Ok(bundle.map(|bundle| (index, bundle)));
+        cancellation: &Cancellation,
+        on_result: &mut ResultHandler<'a, '_>,
+    ) -> Result<(), DebugError> {
+        while let Some(Some(page)) = self.wait_for(cancellation, results.receive_results())? {
+            for Verdict { seed, outcome, bundle_key, .. } in page {
+                // A worker reports a cutoff or a rejected input as a pass without events.
+                let outcome = (outcome.failure.is_some() || outcome.counters.event_count > 0).then_some(outcome);
+                let load_bundle = bundle_key.map(|key| self.create_loader(key));
+                if on_result(TrialResult { index: seed as usize, outcome, load_bundle })?.is_break() {
+                    return Ok(());
                 }
-                index += 1;
             }
         }
-        Ok(None)
+        Ok(())
     }
 }
 
 impl TrialExecutor for FarmTrialExecutor {
-    fn find_first_failure(
-        &self,
-        list: TrialList<'_>,
-        is_selected: &(dyn Fn(Option<&Bundle>) -> bool + Sync),
-    ) -> Result<Option<(usize, Bundle)>, DebugError> {
-        let timeout =
-            list.deadline.map_or(Duration::MAX, |deadline| deadline.saturating_duration_since(Instant::now()));
-        self.runtime.block_on(async {
-            let mut results = None;
-            let search =
-                async { self.select_failure(results.insert(self.submit_trials(list).await?), is_selected).await };
-            let result = self.shutdown.run_until_cancelled(tokio::time::timeout(timeout, search)).await;
-            if let Some(results) = results {
-                let _ = tokio::time::timeout(CANCELLATION_TIMEOUT, results.cancel_trials()).await;
-            }
-            let result = result.ok_or_else(|| DebugError::Farm("a signal has cancelled them".into()))?;
-            result.unwrap_or(Ok(None)).map_err(|error| DebugError::Farm(format_error(&error)))
-        })
+    fn count_jobs(&self) -> NonZeroUsize {
+        let workers = self.wait_for(
+            &Cancellation::new().with_deadline(Some(Instant::now() + WORKER_LIST_TIMEOUT)),
+            self.client.list_workers(),
+        );
+        let live_workers = workers.ok().flatten().into_iter().flatten().filter(|worker| worker.is_live);
+        let core_count = live_workers.map(|worker| worker.core_count as usize).sum();
+        NonZeroUsize::new(core_count).unwrap_or(NonZeroUsize::MIN).min(self.max_job_count)
+    }
+
+    fn run_trials<'a>(&'a self, list: TrialList<'_>, on_result: &mut ResultHandler<'a, '_>) -> Result<(), DebugError> {
+        if list.trials.is_empty() {
+            return Ok(());
+        }
+        let Some(mut results) = self.wait_for(list.cancellation, self.submit_trials(list))? else { return Ok(()) };
+        let result = self.visit_results(&mut results, list.cancellation, on_result);
+        let _ =
+            self.runtime.block_on(async { tokio::time::timeout(CANCELLATION_TIMEOUT, results.cancel_trials()).await });
+        result
     }
 }

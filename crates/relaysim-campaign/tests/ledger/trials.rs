@@ -11,6 +11,7 @@ fn create_trials(count: u64) -> Vec<Trial> {
         branch: None,
         shard_assignment: None,
         cutoff: Duration::MAX,
+        saves_pass: false,
     };
     (0..count).map(create_trial).collect()
 }

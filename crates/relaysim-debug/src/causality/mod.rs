@@ -4,19 +4,16 @@ mod bisection;
 mod entries;
 
 use crate::cutoff::get_cutoff;
-use crate::search::find_first_result;
-use crate::{DebugError, TraceSource};
+use crate::{DebugError, LocalTrialExecutor, TraceSource, TrialExecutor, TrialList, TrialResult, TrialTarget};
 use itertools::Itertools;
 use regex::Regex;
-use relaysim_format::{Branch, Bundle, Capture, FaultSchedule, HostId, RunRequest, RunSpec, RunSummary};
+use relaysim_format::{Branch, Bundle, Capture, FaultSchedule, HostId, Outcome, RunSummary};
 use relaysim_report::{BranchPoint, Causality, CauseKey};
-use relaysim_runner::{
-    AttemptError, Cancellation, Executable, Execution, execute_until, find_trial_hang_timeout, format_virtual_time,
-};
+use relaysim_runner::{AttemptError, Cancellation, Executable, Trial, find_trial_hang_timeout, format_virtual_time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::{NonZeroU32, NonZeroUsize};
-use std::sync::OnceLock;
-use std::time::Duration;
+use std::ops::ControlFlow;
+use std::time::{Duration, Instant};
 
 /// If this share of the branches from time 0 fails, too little rise is left to locate, and later faults are omitted instead.
 const MAX_INITIAL_PROBABILITY: f64 = 0.75;
@@ -28,8 +25,8 @@ const MIN_BRANCH_COUNT: u64 = 4;
 
 /// The settings of [`measure_causality`].
 pub struct CausalityOptions<'a> {
-    /// The number of concurrent runs. It changes no result.
-    pub job_count: NonZeroUsize,
+    /// The wall time after which the search ends with [`DebugError::BranchTimeout`].
+    pub timeout: Option<Duration>,
     /// The largest number of branches from one time.
     pub branch_count: NonZeroU32,
     /// The longest decisive window.
@@ -46,8 +43,11 @@ pub struct CausalityOptions<'a> {
 
 /// Measures the probability of the failure of `bundle` over time, and passes each point to `on_progress`.
 /// The counterexample is a branch from the start of the decisive window, if possible one that passes.
+///
+/// `executor` runs the branches, and its job count changes no result. The replays of `bundle` use `executable`.
 pub fn measure_causality(
     executable: &Executable,
+    executor: &dyn TrialExecutor,
     bundle: &Bundle,
     options: &CausalityOptions<'_>,
     on_progress: impl Fn(&BranchPoint) + Sync,
@@ -63,12 +63,13 @@ pub fn measure_causality(
         .ok_or(DebugError::NotBranchable(DebugError::SHORT_HANG_DESCRIPTION))?;
     let (cause, outcomes) = (CauseKey::from_failure(failure), BTreeMap::new());
     let mut runner = BranchRunner {
-        executable,
+        executor,
         bundle,
-        options,
+        cancellation: Cancellation::new()
+            .with_deadline(options.timeout.and_then(|timeout| Instant::now().checked_add(timeout))),
         on_progress: &on_progress,
         cause,
-        hang_timeout,
+        target: TrialTarget::from_bundle(bundle, hang_timeout),
         outcomes,
         redraws: true,
     };
@@ -116,7 +117,9 @@ pub fn measure_causality(
     let decisive_window = window.map(collect_window).transpose()?;
     let last_window = last_window.map(collect_window).transpose()?;
     let counterexample = match window {
-        Some([start_ns, _]) if options.needs_counterexample => runner.find_counterexample(create_origin(&start_ns))?,
+        Some([start_ns, _]) if options.needs_counterexample => {
+            runner.find_counterexample(executable, create_origin(&start_ns))?
+        }
         _ => None,
     };
     Ok((
@@ -147,12 +150,12 @@ enum BranchOutcome {
 }
 
 struct BranchRunner<'a> {
-    executable: &'a Executable,
+    executor: &'a dyn TrialExecutor,
     bundle: &'a Bundle,
-    options: &'a CausalityOptions<'a>,
+    cancellation: Cancellation,
     on_progress: &'a (dyn Fn(&BranchPoint) + Sync),
     cause: CauseKey,
-    hang_timeout: Duration,
+    target: TrialTarget,
     /// False if the build is older than [`Branch`].
     redraws: bool,
     /// The index of an outcome is the seed of its branch.
@@ -164,16 +167,24 @@ impl BranchRunner<'_> {
     fn measure_points(&mut self, origins: &[Origin], branch_count: u32) -> Result<Vec<BranchPoint>, DebugError> {
         let branches = Vec::from_iter(origins.iter().flat_map(|&origin| {
             let start_seed = self.outcomes.get(&origin).map_or(0, Vec::len) as u64;
-            (start_seed..branch_count.into()).map(move |seed| (origin, seed, OnceLock::new()))
+            (start_seed..branch_count.into()).map(move |seed| (origin, seed))
         }));
         let cutoff = get_cutoff(Duration::from_nanos(self.bundle.summary.end_time_ns));
-        let error = find_first_result(&branches, self.options.job_count, |(origin, seed, outcome), cancellation| {
-            let result = self.run_branch(*origin, *seed, cutoff, cancellation);
-            result.map(|bundle| _ = outcome.set(self.classify_branch(bundle.as_ref()))).err()
-        });
-        error.map_or(Ok(()), Err)?;
-        for (origin, _, outcome) in branches {
-            self.outcomes.entry(origin).or_default().extend(outcome.into_inner());
+        let trials = Vec::from_iter(branches.iter().map(|&(origin, seed)| self.create_trial(origin, seed, cutoff)));
+        let (mut outcomes, mut verified_origins) = (vec![None; trials.len()], BTreeSet::new());
+        let list = TrialList { target: &self.target, trials: &trials, cancellation: &self.cancellation };
+        self.executor.run_trials(list, &mut |TrialResult { index, outcome, load_bundle }| {
+            outcomes[index] = Some(self.classify_branch(outcome));
+            // Omitting a fault renumbers the later ones in the schedule, and the hash covers those numbers.
+            if let Some(load_bundle) = load_bundle.filter(|_| trials[index].schedule == self.bundle.spec.schedule)
+                && verified_origins.insert(branches[index].0)
+            {
+                verify_prefix(&self.bundle.summary, &load_bundle()?.summary, branches[index].0.time_ns)?;
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        for ((origin, _), outcome) in branches.into_iter().zip(outcomes) {
+            self.outcomes.entry(origin).or_default().push(outcome.ok_or(DebugError::BranchTimeout)?);
         }
         let points = origins.iter().map(|origin| {
             let outcomes = &self.outcomes[origin];
@@ -188,52 +199,49 @@ impl BranchRunner<'_> {
         Ok(points.inspect(self.on_progress).collect())
     }
 
-    fn classify_branch(&self, bundle: Option<&Bundle>) -> BranchOutcome {
-        match bundle.and_then(|bundle| bundle.summary.get_failure()) {
+    fn classify_branch(&self, outcome: Option<Outcome>) -> BranchOutcome {
+        match outcome.and_then(|outcome| outcome.failure) {
             None => BranchOutcome::NoFailure,
-            Some(failure) if self.cause.is_cause_of(failure) => BranchOutcome::SameCause,
+            Some(failure) if self.cause.is_cause_of(&failure) => BranchOutcome::SameCause,
             Some(_) => BranchOutcome::OtherCause,
         }
     }
 
     /// Returns a branch from `origin` that lacks the recorded cause even after the cutoff.
-    fn find_counterexample(&self, origin: Origin) -> Result<Option<Bundle>, DebugError> {
+    fn find_counterexample(&self, executable: &Executable, origin: Origin) -> Result<Option<Bundle>, DebugError> {
         let branches = self.outcomes[&origin].iter().zip(0..).sorted();
-        for (_, seed) in branches.filter(|&(&outcome, _)| outcome != BranchOutcome::SameCause) {
-            let bundle = self.run_branch(origin, seed, Duration::MAX, &Cancellation::new())?;
-            if self.classify_branch(bundle.as_ref()) != BranchOutcome::SameCause {
-                return Ok(bundle);
-            }
-        }
-        Ok(None)
+        let seeds = branches.filter(|&(&outcome, _)| outcome != BranchOutcome::SameCause).map(|(_, seed)| seed);
+        let trials = Vec::from_iter(seeds.map(|seed| self.create_trial(origin, seed, Duration::MAX)));
+        // A farm keeps no bundle of a branch that passes.
+        let executor = LocalTrialExecutor { executable, job_count: NonZeroUsize::MIN };
+        let mut loader = None;
+        executor.run_trials(
+            TrialList { target: &self.target, trials: &trials, cancellation: &Cancellation::new() },
+            &mut |result| {
+                loader =
+                    result.load_bundle.filter(|_| self.classify_branch(result.outcome) != BranchOutcome::SameCause);
+                Ok(if loader.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+            },
+        )?;
+        loader.map(|load_bundle| load_bundle()).transpose()
     }
 
-    /// Returns `None` if the branch passes `cutoff`.
-    fn run_branch(
-        &self,
-        Origin { time_ns, omits_later_faults }: Origin,
-        seed: u64,
-        cutoff: Duration,
-        cancellation: &Cancellation,
-    ) -> Result<Option<Bundle>, DebugError> {
+    fn create_trial(&self, Origin { time_ns, omits_later_faults }: Origin, seed: u64, cutoff: Duration) -> Trial {
         // The spec of a replay can have a fixed schedule. The recorded one keeps the fault generator, and without a
         // capture its automatic triggers repeat.
-        let mut request = RunRequest::new(RunSpec {
+        let Bundle { spec, summary, .. } = self.bundle;
+        Trial {
+            seed: spec.seed,
+            schedule: if omits_later_faults {
+                Some(list_faults_before(summary, time_ns))
+            } else {
+                spec.schedule.clone()
+            },
             branch: self.redraws.then_some(Branch { time_ns, seed }),
-            ..self.bundle.spec.clone()
-        });
-        if omits_later_faults {
-            request.spec.schedule = Some(list_faults_before(&self.bundle.summary, time_ns));
+            shard_assignment: spec.shard_assignment.clone(),
+            cutoff,
+            saves_pass: false,
         }
-        request.hang_timeout = self.hang_timeout;
-        let execution = execute_until(self.executable, &mut request, cancellation, |time| time > cutoff)?;
-        let Some(Execution { summary, log_tail, .. }) = execution else { return Ok(None) };
-        // Omitting a fault renumbers the later ones in the schedule, and the hash covers those numbers.
-        if request.spec.schedule == self.bundle.spec.schedule {
-            verify_prefix(&self.bundle.summary, &summary, time_ns)?;
-        }
-        let (build_id, description) = (self.bundle.build_id, self.bundle.description.clone());
-        Ok(Some(Bundle { build_id, description, spec: request.spec, summary, log_tail, divergent_summary: None }))
     }
 }
 

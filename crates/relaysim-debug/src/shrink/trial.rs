@@ -3,10 +3,12 @@
 use super::candidate::Candidate;
 use super::{FailureRate, ShrinkOptions};
 use crate::cutoff::get_cutoff;
-use crate::{DebugError, TrialExecutor, TrialList};
+use crate::{DebugError, TrialExecutor, TrialList, TrialResult, TrialTarget};
 use relaysim_format::{Bundle, FaultSchedule, RunSummary};
 use relaysim_report::CauseKey;
 use relaysim_runner::{Cancellation, Trial};
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -116,13 +118,24 @@ impl<'a> TrialRunner<'a> {
             branch: self.original.spec.branch,
             shard_assignment: self.original.spec.shard_assignment.clone(),
             cutoff: candidate.cutoff,
+            saves_pass: false,
         }));
-        let deadline = self.start_time.checked_add(self.timeout);
-        let list = TrialList { original: self.original, trials: &trials, hang_timeout: self.hang_timeout, deadline };
-        self.executor.find_first_failure(list, &|bundle| {
-            self.run_count.fetch_add(1, Relaxed);
-            let failure = bundle.and_then(|bundle| bundle.summary.get_failure());
-            is_selected(failure.is_some_and(|failure| self.cause.is_cause_of(failure)))
-        })
+        let cancellation = &self.add_deadline(&Cancellation::new());
+        let target = TrialTarget::from_bundle(self.original, self.hang_timeout);
+        let (mut pending, mut next_index, mut selected) = (BTreeMap::new(), 0, None);
+        self.executor.run_trials(TrialList { target: &target, trials: &trials, cancellation }, &mut |result| {
+            pending.insert(result.index, result);
+            while let Some(TrialResult { index, outcome, load_bundle }) = pending.remove(&next_index) {
+                self.run_count.fetch_add(1, Relaxed);
+                let failure = outcome.and_then(|outcome| outcome.failure);
+                if is_selected(failure.is_some_and(|failure| self.cause.is_cause_of(&failure))) {
+                    selected = load_bundle.map(|load_bundle| (index, load_bundle));
+                    return Ok(ControlFlow::Break(()));
+                }
+                next_index += 1;
+            }
+            Ok(ControlFlow::Continue(()))
+        })?;
+        selected.map(|(index, load_bundle)| Ok((index, load_bundle()?))).transpose()
     }
 }
