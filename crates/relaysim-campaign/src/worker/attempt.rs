@@ -221,7 +221,15 @@ impl<C: Coordinator> Attempt<C> {
         });
         let result =
             SeedExecution::new(spec.build_id, spec.description.clone(), run_spec, execution, &self.worker_name);
-        self.finalize_verdict(result.map_err(Interruption::UsageError)?, None).await.map(Some)
+        let result = result.map_err(Interruption::UsageError)?;
+        let mut pass_key = None;
+        if trial.saves_pass && result.outcome.failure.is_none() {
+            let bytes = result.bundle.encode()?;
+            let key = pass_key.insert(self.format_verdict_key(&result.bundle, &bytes));
+            self.context.coordinator.save_bundle(key, bytes, None).await?;
+        }
+        let verdict = self.finalize_verdict(result, None).await?;
+        Ok(Some(Verdict { bundle_key: pass_key.or(verdict.bundle_key), ..verdict }))
     }
 
     /// Returns the spec, once the build is there too.
