@@ -23,7 +23,9 @@ fn list_events(summary: &RunSummary) -> Vec<TraceEvent> {
 }
 
 /// Describes the events of `host` without identifiers that depend on the shard count. The trace must be complete.
-fn describe_events(summary: &RunSummary, host: HostId) -> Vec<String> {
+///
+/// It omits the drops and corruptions from `partial_time_ns`, which the turns of other hosts can cause.
+fn describe_events(summary: &RunSummary, host: HostId, partial_time_ns: u64) -> Vec<String> {
     let events = list_events(summary);
     let describe_event = |TraceEvent { time_ns, mut kind, .. }: TraceEvent| {
         let mut text = String::new();
@@ -53,9 +55,11 @@ fn describe_events(summary: &RunSummary, host: HostId) -> Vec<String> {
         .copied()
         .filter(|event| event.host == host && !matches!(event.kind, EventKind::AddressDefined { .. }));
     let (unordered, ordered): (Vec<_>, Vec<_>) = host_events.partition(is_unordered);
-    let mut unordered = Vec::from_iter(unordered.into_iter().map(describe_event));
-    unordered.sort();
-    ordered.into_iter().map(describe_event).chain(unordered).collect()
+    let unordered = unordered.into_iter().filter(|event| event.time_ns < partial_time_ns);
+    let mut descriptions = Vec::from_iter(unordered.map(describe_event));
+    descriptions.sort();
+    descriptions.extend(ordered.into_iter().map(describe_event));
+    descriptions
 }
 
 /// Returns the summary of one shard.
@@ -72,13 +76,19 @@ fn assert_equal_runs(inputs: &Inputs, set_up: SetUp<'_>) -> RunSummary {
 
 #[track_caller]
 fn assert_equal_summaries(actual: &RunSummary, expected: &RunSummary, context: &str) {
-    // Other hosts can be anywhere in the instant at which one fails.
     let is_last_instant_complete = actual.trace.partial_tick_index.is_none();
-    if is_last_instant_complete && actual.trace.final_start_index == 0 && expected.trace.final_start_index == 0 {
-        let differences = (0..expected.names.hosts.len() as u32).filter_map(|host| {
-            let [actual, expected] = [actual, expected].map(|summary| describe_events(summary, HostId(host)));
+    let partial_time_ns = if is_last_instant_complete { u64::MAX } else { expected.end_time_ns };
+    let failed_host = expected.get_failure().and_then(|failure| Some(&failure.task.as_ref()?.host));
+    if actual.trace.final_start_index == 0 && expected.trace.final_start_index == 0 {
+        let differences = expected.names.hosts.iter().zip(0..).filter_map(|(name, host)| {
+            let [actual, expected] =
+                [actual, expected].map(|summary| describe_events(summary, HostId(host), partial_time_ns));
             let index = (0..=actual.len()).find(|&index| actual.get(index) != expected.get(index))?;
-            Some(format!("host {host} has {:?}, expected {:?}", actual.get(index), expected.get(index)))
+            // Other hosts can be anywhere in the instant at which one fails, so one list can lack the end of that instant.
+            let is_prefix = (actual.get(index).xor(expected.get(index)))
+                .is_some_and(|event| event.starts_with(&format!("{partial_time_ns} ")));
+            (!is_prefix || Some(name) == failed_host)
+                .then(|| format!("{name} has {:?}, expected {:?}", actual.get(index), expected.get(index)))
         });
         let differences = Vec::from_iter(differences);
         assert!(differences.is_empty(), "{context}: {differences:#?}");
