@@ -10,7 +10,7 @@ use crate::{find_joined_value, find_output_path};
 /// A stand-in for the address `%`, which differs between the kinds of build.
 const CONSTANT: &str = "{ let _ = %; 0x9e37_79b9_7f4a_7c15 }";
 /// The package, the file, the patterns, and their replacement, in which `%` is the pattern.
-const SEED_EDITS: [(&str, &str, &[&str], &str); 5] = [
+const SEED_EDITS: [(&str, &str, &[&str], &str); 8] = [
     // All processes share these seeds, so they must not come from the one that uses them first.
     (
         "ahash",
@@ -19,15 +19,20 @@ const SEED_EDITS: [(&str, &str, &[&str], &str); 5] = [
         "{ unsafe extern \"C\" { fn relaysim_fill_run_entropy(bytes: &mut [u8; 64]); } \
          unsafe { relaysim_fill_run_entropy(&mut result) }; Ok::<(), ()>(()) }",
     ),
-    // The start of each process's counter.
     (
         "ahash",
         "random_state.rs",
-        &["&PI as *const _ as usize", "&PI_U64X4 as *const _ as usize"],
-        "{ extern crate std; let _ = %; \
+        &["&PI as *const _ as usize", "&PI_U64X4 as *const _ as usize", "self as *const _ as usize"],
+        CONSTANT,
+    ),
+    // The packet filters of different senders share the counter, but not a thread.
+    (
+        "ahash",
+        "random_state.rs",
+        &["self.counter.fetch_add(stack, Ordering::Relaxed)"],
+        "{ extern crate std; let _ = (stack, &self.counter, Ordering::Relaxed); \
          std::hash::BuildHasher::hash_one(&std::collections::hash_map::RandomState::new(), 0) as usize }",
     ),
-    ("ahash", "random_state.rs", &["self as *const _ as usize"], CONSTANT),
     // Version 1 has no other source of entropy than the clock and the thread ID, which are equal on all hosts.
     (
         "fastrand",
@@ -46,6 +51,22 @@ const SEED_EDITS: [(&str, &str, &[&str], &str); 5] = [
             "box_ptr as usize as u64",
         ],
         CONSTANT,
+    ),
+    // Without the feature `std`, as in hashbrown, this state is a static, which the filters of different senders share.
+    (
+        "foldhash",
+        "seed.rs",
+        &["static PER_HASHER_NONDETERMINISM: AtomicUsize = AtomicUsize::new(0);"],
+        "extern crate std; \
+         std::thread_local! { static PER_HASHER_NONDETERMINISM: AtomicUsize = const { AtomicUsize::new(0) } } \
+         let state = PER_HASHER_NONDETERMINISM.with(AtomicUsize::as_ptr);",
+    ),
+    ("foldhash", "seed.rs", &["PER_HASHER_NONDETERMINISM.load(Ordering::Relaxed)"], "unsafe { *state }"),
+    (
+        "foldhash",
+        "seed.rs",
+        &["PER_HASHER_NONDETERMINISM.store(per_hasher_seed as usize, Ordering::Relaxed)"],
+        "let _ = Ordering::Relaxed; unsafe { *state = per_hasher_seed as usize }",
     ),
 ];
 

@@ -42,11 +42,7 @@ pub struct RunContext {
 
 /// Fills `buffer` from the entropy stream of the current incarnation. Returns false outside a run.
 pub fn fill_entropy(buffer: &mut [u8]) -> bool {
-    with_idle_world(|world| {
-        let index = world.executor.get_current_incarnation().index();
-        world.executor.incarnations[index].entropy.fill_bytes(buffer);
-    })
-    .is_some()
+    with_idle_world(|world| world.get_entropy_stream().fill_bytes(buffer)).is_some()
 }
 
 /// Returns a number that no other incarnation has, or 0 outside a host. The restarts of other hosts do not affect it.

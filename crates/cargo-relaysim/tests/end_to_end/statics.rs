@@ -169,12 +169,32 @@ fn quick_dynamic_build_without_debug_information() {
     check_verdicts(run_quick_dynamic_build(&[]));
 }
 
+fn run_shards(test: &str, shard_count: usize) -> CommandOutput {
+    let directory_argument = format!("--output-directory=../shards-{shard_count}-{test}");
+    run_quick_dynamic_build(&[test, &format!("--shards={shard_count}"), "--jobs=1", &directory_argument])
+}
+
+#[test]
+fn generators_in_a_filter_draw_the_same_values_for_every_shard_count() {
+    let [expected, actual] = [1, 4].map(|shard_count| {
+        let verdicts =
+            run_shards("filters_and_checks_use_generators", shard_count).assert_exit_code(0).parse_verdicts();
+        BTreeSet::from_iter(verdicts.iter().map(|verdict| verdict["trace_hash"].to_string()))
+    });
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn filter_that_uses_a_static_of_another_shard_is_a_usage_error() {
+    for test in ["filter_reads_a_static", "filter_counts_the_packets_of_two_senders_in_a_static"] {
+        run_shards(test, 4).assert_exit_code(2).assert_contains("NEXT_ID, which another shard has modified");
+    }
+}
+
 /// With a shard for each host, the client's shard has no process that modifies the static.
 #[test]
 fn client_that_reads_a_static_of_another_shard_is_a_usage_error() {
-    let run_shards = |test: &str| {
-        run_quick_dynamic_build(&[test, "--shards=4", "--jobs=1", &format!("--output-directory=../shards-{test}")])
-    };
+    let run_shards = |test| run_shards(test, 4);
     for (test, name) in [("client_reads_under_a_mutex", "LOCKED_COUNT"), ("client_reads_a_lazy_static", "SESSIONS")] {
         run_shards(test).assert_exit_code(2).assert_contains(&format!("{name}, which a process of another shard"));
     }

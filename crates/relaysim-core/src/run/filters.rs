@@ -1,10 +1,9 @@
 //! Calls the test's packet filters, while the world is not borrowed.
 
-use crate::executor::IncarnationId;
 use crate::network::{FilterAction, Packet};
 use crate::sim::{describe_wrong_copy, list_repetitions, start_repetition};
 use crate::task::{call_as_destructor, call_outlined};
-use crate::world::{InstantStep, World, with_world};
+use crate::world::{InstantStep, with_world};
 use relaysim_model::{Failure, Isolation, Substitution, ThreadSlot};
 use std::cell::Cell;
 use std::rc::Rc;
@@ -15,43 +14,28 @@ pub(super) fn apply_packet_filters() -> bool {
     let has_packets = with_world(|world| !world.network.filters.queue.is_empty());
     if has_packets {
         let mut packets = with_world(|world| std::mem::take(&mut world.network.filters.queue));
-        with_world(|world| packets.sort_by_cached_key(|packet| rank_sender(world, packet)));
+        with_world(|world| packets.sort_by_cached_key(|packet| world.rank_sender(packet.get_source_host())));
         with_world(|world| world.count_step(InstantStep::PacketFilter));
         let mut filter_packets = || packets.iter().for_each(filter_packet);
         match with_world(|world| world.hooks.isolation) {
             Some(isolation) => isolation.guard_invariant(&mut filter_packets),
             None => filter_packets(),
         }
-        with_world(|world| world.position.sender_rank = None);
+        with_world(|world| world.position.filtered_host = None);
     }
     has_packets
-}
-
-/// Orders the senders of an instant at random, and independently of each other.
-fn rank_sender(world: &World, packet: &Packet) -> u32 {
-    let key = [world.timeline.clock.get_current_tick(), packet.get_source_host().0.into()];
-    xxhash_rust::xxh3::xxh3_64_with_seed(bytemuck::bytes_of(&key), world.seed) as u32
 }
 
 #[cold]
 fn filter_packet(packet: &Packet) {
     with_world(|world| {
-        world.position.sender_rank = Some(rank_sender(world, packet));
         world.timeline.trace.select_chain(packet.get_source_host());
+        world.enter_filter(packet.get_source_host());
     });
-    enter_test_process();
     let (filters, view) = with_world(|world| world.network.prepare_filters(&world.timeline, packet));
     let mut actions = filters.iter().map(|filter| call_outlined(|| filter.borrow_mut()(&view)));
     let action = actions.find(|&action| action != FilterAction::Pass).unwrap_or(FilterAction::Pass);
     with_world(|world| world.network.apply_filter_action(&mut world.timeline, packet, action));
-}
-
-/// A filter belongs to the test, not to a host or a task.
-fn enter_test_process() {
-    with_world(|world| {
-        world.executor.current_task = None;
-        world.executor.enter_code_under_test(&mut world.timeline, IncarnationId::NONE);
-    });
 }
 
 /// Returns a failure if the result of a filter for its first packet depends on whether it has a host's thread-locals.
@@ -64,7 +48,7 @@ pub(super) fn find_thread_local_use() -> Option<Failure> {
     let first_packets = with_world(|world| world.network.filters.list_first_packets());
     let threads = if first_packets.is_empty() { Vec::new() } else { isolation.list_stateful_threads() };
     first_packets.iter().find_map(|(filter, packet)| {
-        enter_test_process();
+        with_world(|world| world.enter_filter(packet.get_source_host()));
         let call_filter = || {
             let (filter, packet, action) = (filter.clone(), packet.clone(), Rc::new(Cell::new(None)));
             let output = action.clone();

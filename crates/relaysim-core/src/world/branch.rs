@@ -37,6 +37,7 @@ impl World {
         self.executor.apply_branch_key(branch_key);
         self.network.apply_branch_key(branch_key);
         self.hosts.apply_branch_key(branch_key);
+        self.check_states.apply_branch_key(branch_key);
         let (injector, mut context) = self.borrow_injector();
         injector.redraw_faults(&mut context, branch_key, start_ns);
     }

@@ -2,6 +2,7 @@
 
 mod access;
 mod branch;
+mod check_state;
 mod invariant;
 mod marker;
 mod memory_usage;
@@ -59,6 +60,7 @@ pub(crate) struct World {
     pub(crate) invariants: Vec<Invariant>,
     /// Those of this shard.
     pub(crate) checked_hosts: BTreeMap<relaysim_model::HostId, invariant::CheckedHost>,
+    check_states: check_state::CheckStates,
     pub(crate) monitors: Monitors,
     pub(crate) position: position::InstantPosition,
     /// The arguments of `record_value`, on the side heap.
@@ -93,6 +95,7 @@ impl World {
             markers: Markers::default(),
             invariants: Vec::new(),
             checked_hosts: BTreeMap::new(),
+            check_states: check_state::CheckStates::new(seed),
             monitors: Monitors::default(),
             position: Default::default(),
             values: BTreeMap::new(),

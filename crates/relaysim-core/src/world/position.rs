@@ -36,8 +36,8 @@ pub(crate) struct InstantPosition {
     step_counts: [u32; 5],
     /// The executor's count of empty run queues at the latest step.
     idle_count: u32,
-    /// Orders the packet that a filter has.
-    pub(crate) sender_rank: Option<u32>,
+    /// The sender of the packet that a filter has.
+    pub(crate) filtered_host: Option<HostId>,
     /// Whether a trigger has interrupted the executor, for a fault in the current tick.
     pub(crate) is_triggered_fault_due: bool,
 }
@@ -64,8 +64,14 @@ impl World {
         self.timeline.trace.select_chain(host);
     }
 
+    /// Orders the senders of an instant's filtered packets at random, and independently of each other.
+    pub(crate) fn rank_sender(&self, sender: HostId) -> u32 {
+        let key = [self.timeline.clock.get_current_tick(), sender.0.into()];
+        xxhash_rust::xxh3::xxh3_64_with_seed(bytemuck::bytes_of(&key), self.seed) as u32
+    }
+
     pub(super) fn get_failure_order(&self) -> [u32; 9] {
-        let InstantPosition { check_phase, step_counts, idle_count, sender_rank, .. } = self.position;
+        let InstantPosition { check_phase, step_counts, idle_count, filtered_host, .. } = self.position;
         let phase = check_phase.map_or(0, |phase| match phase {
             CheckPhase::HostInvariant(host) => 1 + host.0,
             CheckPhase::Monitor => u32::MAX - 1,
@@ -73,7 +79,7 @@ impl World {
         });
         let [total_idle_count, batch_count, rank] = self.executor.get_turn_position();
         let [fault, overflow, update, filter, cpu] = step_counts;
-        let rank = sender_rank.unwrap_or(rank);
+        let rank = filtered_host.map_or(rank, |host| self.rank_sender(host));
         [phase, fault, overflow, update, filter, cpu, total_idle_count.wrapping_sub(idle_count), batch_count, rank]
     }
 }

@@ -67,6 +67,8 @@ pub(super) struct Page {
     pub is_used: bool,
     /// A client has opened it outside `with_host`.
     pub is_used_by_client: bool,
+    /// A filter or a monitor has caused a fault in it.
+    pub is_used_by_check: bool,
     /// The variables that overlap `range`.
     pub symbols: &'static [StaticSymbol],
 }
@@ -98,6 +100,7 @@ impl Page {
             is_compared: false,
             is_used: false,
             is_used_by_client: false,
+            is_used_by_check: false,
             symbols,
         }
     }

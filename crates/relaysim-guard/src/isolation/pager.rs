@@ -142,6 +142,13 @@ impl Pager {
         Vec::from_iter(parts).concat().into()
     }
 
+    /// Whether the value that `process` has at the linked address of the page `index` differs from the initial one.
+    pub fn is_modified(&self, index: usize, process: ProcessSlot) -> bool {
+        let page = &self.pages[index];
+        let resident = if page.section_index.is_some() { page.resident } else { self.current };
+        resident == process && page.has_unsaved_change(process) || **page.get_copy(process) != *page.initial
+    }
+
     pub fn list_used_pages(&self) -> impl Iterator<Item = &Page> {
         self.used_indices.iter().map(|&index| &self.pages[index])
     }
@@ -161,6 +168,8 @@ impl Pager {
         if matches!(self.pages[index].state, PageState::Writable | PageState::Shared) {
             return false;
         }
+        self.pages[index].is_used_by_check |=
+            self.current == ProcessSlot::TEST && self.use_guard.is_in_invariant && get_selected_heap() == HeapKind::Run;
         if let Some(section_index) = self.pages[index].section_index {
             self.prepare_fault(index, section_index);
         }

@@ -84,7 +84,10 @@ impl ThreadLocalGuard {
         for variable in self.variables.iter_mut().filter(|variable| threads.is_in_variable(address, variable.symbol)) {
             variable.has_destructor = true;
             // Only a replay evaluates the arguments of a log statement.
-            if threads.current == ThreadSlot::TEST && get_selected_heap() == HeapKind::Run {
+            if !threads.is_in_host(threads.current)
+                && get_selected_heap() == HeapKind::Run
+                && !self.used_variables.iter().any(|&(symbol, _)| std::ptr::eq(symbol, variable.symbol))
+            {
                 with_side_heap(|| self.used_variables.push((variable.symbol, BTreeMap::new())));
             }
         }

@@ -101,6 +101,17 @@ fn filter_reads_a_static(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn filter_counts_the_packets_of_two_senders_in_a_static(sim: &mut Sim) {
+    sim.add_packet_filter("*", "*", |_| FilterAction::Delay(DELAY * NEXT_ID.fetch_add(1, Relaxed) / 100));
+    for name in ["first", "second"] {
+        add_client(sim, name, async {
+            tokio::net::UdpSocket::bind("0.0.0.0:0").await.unwrap().send_to(b"frame", "receiver:7000").await.unwrap();
+        });
+    }
+    add_client(sim, "receiver", async { sleep(DELAY).await });
+}
+
+#[relaysim::test]
 fn filter_asserts_on_a_thread_local(sim: &mut Sim) {
     add_filter(sim, || (assert_eq!(REQUEST_COUNT.get(), 1), FilterAction::Pass).1);
 }

@@ -118,7 +118,11 @@ fn draw_select_branches() -> u64 {
     })
 }
 
-fn draw_values() -> [u64; 7] {
+fn draw_values() -> Vec<u64> {
+    [&draw_synchronous_values()[..], &[draw_select_branches()]].concat()
+}
+
+fn draw_synchronous_values() -> [u64; 6] {
     [
         ahash::RandomState::new().hash_one(1),
         rand::random(),
@@ -126,22 +130,39 @@ fn draw_values() -> [u64; 7] {
         fastrand::u64(..),
         std::hash::RandomState::new().hash_one(1),
         hashbrown::DefaultHashBuilder::default().hash_one(1),
-        draw_select_branches(),
     ]
 }
 
 /// Reports the draws of its client as an error message.
 #[relaysim::test]
 fn generators_follow_the_seed_and_the_thread(sim: &mut Sim) {
-    let values = Rc::new(RefCell::new(BTreeSet::from(draw_values())));
+    let values = Rc::new(RefCell::new(BTreeSet::from_iter(draw_values())));
     add_hosts(sim, move |_| {
         let values = values.clone();
         async move {
             let draws = [draw_values(), tokio::task::spawn_blocking(draw_values).await.unwrap()];
-            assert!(draws.as_flattened().iter().all(|&value| values.borrow_mut().insert(value)), "{draws:?}");
+            assert!(draws.iter().flatten().all(|&value| values.borrow_mut().insert(value)), "{draws:?}");
         }
     });
     sim.add_client("reporter", async { Err::<(), _>((sleep(5 * DELAY).await, draw_values()).1) });
+}
+
+/// Each generator decides the delay of a packet, so the hash shows what a sender's filter has drawn.
+#[relaysim::test]
+fn filters_and_checks_use_generators(sim: &mut Sim) {
+    let draw_delay = || std::time::Duration::from_millis(draw_synchronous_values().iter().fold(0, |sum, value| sum ^ value) % 100);
+    let monitor = sim.add_monitor("draws", move |(): (), _| Ok::<(), String>(_ = draw_delay()));
+    sim.add_packet_filter("*", "*", move |_| relaysim::FilterAction::Delay(draw_delay()));
+    for index in 0..4 {
+        add_client(sim, &format!("sender-{index}"), async move {
+            let socket = tokio::net::UdpSocket::bind("0.0.0.0:7000").await.unwrap();
+            for _ in 0..5 {
+                socket.send_to(b"frame", format!("sender-{}:7000", (index + 1) % 4)).await.unwrap();
+                monitor.send_value(&());
+                sleep(DELAY).await;
+            }
+        });
+    }
 }
 
 /// Reports what a client gets from the statics that hosts share or must not repeat, as an error message.
