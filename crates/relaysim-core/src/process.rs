@@ -4,7 +4,7 @@ pub use crate::disk_access::{get_file_context, request_disk, wait_for_disk};
 pub use crate::outcome::record_panic;
 pub use crate::sim::{exit_program, get_watched_verbosity, has_span_markers, observe_log_message, observe_span};
 pub use crate::sim::{find_call_error, is_socket_option_ignored};
-pub use crate::task::blocking::{QueuedReader, abandon_dead_destructor, can_suspend, is_killed, wake_futex};
+pub use crate::task::blocking::{abandon_dead_destructor, can_suspend, is_killed, wake_futex};
 pub use crate::task::blocking::{report_thread_panic, spawn_thread, yield_thread};
 pub use crate::task::exit_handlers::{add_exit_handler, run_exit_handlers};
 pub use crate::task::unwinding::{PanicRecorder, call_panic_hook, change_catch_depth, set_panic_recorder};

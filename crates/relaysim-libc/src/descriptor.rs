@@ -3,8 +3,8 @@
 use crate::errors::{convert_result, create_error, require_virtual_std};
 use crate::local::{self, OpenFile};
 use libc::*;
-use relaysim_core::net::{DescriptorSettings, Socket};
-use relaysim_core::process::{QueuedReader, block_thread, is_std_virtualized};
+use relaysim_core::net::{DescriptorSettings, QueuedReader, Socket};
+use relaysim_core::process::{block_thread, is_std_virtualized};
 use relaysim_core::signal::block_interruptibly;
 use std::future::poll_fn;
 use std::io::{self, ErrorKind::WouldBlock};
@@ -73,6 +73,7 @@ impl Target {
         }
     }
 
+    #[inline]
     pub(crate) fn with_settings<T>(&self, access: impl FnOnce(&mut DescriptorSettings) -> T) -> T {
         match self {
             Self::Network(socket) => socket.with_settings(access),
@@ -117,12 +118,9 @@ impl Target {
 
     /// Returns `SO_RCVTIMEO` or `SO_SNDTIMEO`.
     pub(crate) fn get_timeout(&self, direction: Direction) -> Option<Duration> {
-        let name = if matches!(direction, Direction::Read) { SO_RCVTIMEO } else { SO_SNDTIMEO };
-        let [seconds, microseconds] = self.with_settings(|settings| {
-            Some(settings.options.get(&(SOL_SOCKET, name))?.as_chunks().0.first_chunk()?.map(u64::from_ne_bytes))
-        })?;
-        Some(Duration::from_secs(seconds).saturating_add(Duration::from_micros(microseconds)))
-            .filter(|timeout| !timeout.is_zero())
+        let timeout_us =
+            self.with_settings(|settings| settings.timeouts_us[usize::from(matches!(direction, Direction::Write))]);
+        (timeout_us > 0).then(|| Duration::from_micros(timeout_us))
     }
 
     /// Returns the `EPOLL*` flags that hold now. Those of `poll` have the same values.
@@ -226,7 +224,7 @@ impl Target {
     }
 
     /// Blocks the thread until `operation` would not block. Returns `None` after `timeout`.
-    #[cold]
+    #[inline(never)]
     pub(crate) fn retry_operation<T>(
         &self,
         direction: Direction,
@@ -236,8 +234,7 @@ impl Target {
     ) -> Option<io::Result<T>> {
         require_virtual_std("a call on a blocking socket would block the simulation");
         let reader = match (self, direction) {
-            (Self::Network(Socket::Udp(socket)), Direction::Read) => QueuedReader::new(socket.get_descriptor()),
-            (Self::Network(Socket::Tcp(socket)), Direction::Read) => QueuedReader::new(socket.get_descriptor()),
+            (Self::Network(socket), Direction::Read) => QueuedReader::new(socket),
             _ => None,
         };
         let attempts = poll_fn(|context| match operation() {

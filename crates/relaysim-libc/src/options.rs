@@ -6,7 +6,9 @@ use crate::memory::{borrow_input, write_output};
 use crate::option_names::format_option;
 use crate::statistics::{encode_tcp_info, get_path_mtu};
 use libc::*;
-use relaysim_core::net::{BpfInstruction, MulticastInterface, Socket, SocketOption, TcpInfo, TcpOption, UdpSocket};
+use relaysim_core::net::{
+    BpfInstruction, DescriptorSettings, MulticastInterface, Socket, SocketOption, TcpInfo, TcpOption, UdpSocket,
+};
 use relaysim_core::process::is_socket_option_ignored;
 use std::io;
 use std::net::IpAddr;
@@ -121,8 +123,27 @@ pub(crate) fn set_option(target: &Target, key: OptionKey, value: &[u8]) -> io::R
         }
         Target::Local(local) => local.file.get_kind().and_then(|_| check_local_option("setsockopt", key))?,
     }
-    target.with_settings(|settings| settings.options.insert(key, value.to_vec()));
+    target.with_settings(|settings| store_option(settings, key, value));
     Ok(0)
+}
+
+/// Stores an option that the network does not interpret, and updates its copy in another field of `settings`.
+fn store_option(settings: &mut DescriptorSettings, key: OptionKey, value: &[u8]) {
+    let is_enabled = value.iter().any(|&byte| byte != 0);
+    match key {
+        (IPPROTO_IP, IP_PKTINFO) => settings.reports_ipv4_destination = is_enabled,
+        (IPPROTO_IPV6, IPV6_RECVPKTINFO) => settings.reports_ipv6_destination = is_enabled,
+        (IPPROTO_IP, IP_RECVTOS) => settings.reports_traffic_class[0] = is_enabled,
+        (IPPROTO_IPV6, IPV6_RECVTCLASS) => settings.reports_traffic_class[1] = is_enabled,
+        (SOL_SOCKET, SO_RCVTIMEO | SO_SNDTIMEO) => {
+            let [seconds, microseconds] =
+                value.as_chunks().0.first_chunk().map_or([0; 2], |words| words.map(u64::from_ne_bytes));
+            settings.timeouts_us[usize::from(key.1 == SO_SNDTIMEO)] =
+                seconds.saturating_mul(1_000_000).saturating_add(microseconds);
+        }
+        _ => {}
+    }
+    settings.options.insert(key, value.to_vec());
 }
 
 /// Succeeds for an option that a Unix or netlink socket stores.
@@ -208,17 +229,7 @@ fn set_network_option(socket: &Socket, key: OptionKey, value: &[u8]) -> io::Resu
                     if key.0 == IPPROTO_IP { SocketOption::DontFragmentV4 } else { SocketOption::DontFragmentV6 };
                 socket.set_option(option, forbids_fragments.into())?;
             }
-            let is_enabled = value.iter().any(|&byte| byte != 0);
-            socket.with_settings(|settings| {
-                match key {
-                    (IPPROTO_IP, IP_PKTINFO) => settings.reports_ipv4_destination = is_enabled,
-                    (IPPROTO_IPV6, IPV6_RECVPKTINFO) => settings.reports_ipv6_destination = is_enabled,
-                    (IPPROTO_IP, IP_RECVTOS) => settings.reports_traffic_class[0] = is_enabled,
-                    (IPPROTO_IPV6, IPV6_RECVTCLASS) => settings.reports_traffic_class[1] = is_enabled,
-                    _ => {}
-                }
-                settings.options.insert(key, value.to_vec());
-            });
+            socket.with_settings(|settings| store_option(settings, key, value));
         }
     }
     Ok(0)

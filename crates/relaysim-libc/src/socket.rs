@@ -160,10 +160,11 @@ pub unsafe fn accept4(descriptor: c_int, address: *mut sockaddr, length: *mut so
             let Poll::Ready((socket, peer)) = poll? else { return create_error(EAGAIN) };
             // SAFETY: the caller guarantees both pointers.
             unsafe { write_address(peer, address, length) };
-            let (socket, mut options) =
-                (Socket::Tcp(socket), target.with_settings(|settings| settings.options.clone()));
+            let socket = Socket::Tcp(socket);
+            let (mut options, timeouts_us) =
+                target.with_settings(|settings| (settings.options.clone(), settings.timeouts_us));
             options.retain(|option, _| matches!(*option, (SOL_SOCKET, SO_RCVTIMEO | SO_SNDTIMEO)));
-            socket.with_settings(|settings| settings.options = options);
+            socket.with_settings(|settings| (settings.options, settings.timeouts_us) = (options, timeouts_us));
             Ok(open_descriptor(socket, flags))
         }
         Target::Local(listener) => {

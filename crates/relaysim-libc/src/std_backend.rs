@@ -1,13 +1,14 @@
 //! What the facade of `std` calls after `Sim::virtualize_std`.
 
 use crate::address::{read_address, write_address};
-use crate::descriptor::{Restart, Target};
+use crate::descriptor::{Direction, Restart, Target};
 use crate::options::set_option;
 use crate::socket::{accept, bind, connect_target, listen, socket, socketpair};
-use crate::transfer::{create_header, receive_message, send_message};
+use crate::transfer::{create_header, receive_datagram, receive_message, send_message};
 pub use facade::PreemptionPause;
 use facade::{Address, Backend, SocketType, SpawnedThread};
 use libc::*;
+use relaysim_core::net::{QueuedReader, ReceiveMode, Socket};
 use relaysim_core::{PreemptionPoints, preemption_points, process};
 #[cfg(any(not(relaysim), relaysim_facade_sources))]
 use relaysim_std::__relaysim as facade;
@@ -112,6 +113,35 @@ fn convert_type(socket_type: SocketType) -> c_int {
     }
 }
 
+#[inline(never)]
+fn send_buffers(target: &Target, buffers: &[IoSlice<'_>], destination: Option<&Address>) -> Result<usize> {
+    let mut name = destination.map_or(EncodedAddress::NONE, EncodedAddress::new);
+    // SAFETY: `IoSlice` has the layout of `iovec`, and the header points only to `buffers` and `name`.
+    unsafe {
+        let header = create_header(&*(ptr::from_ref(buffers) as *const [iovec]), name.as_mut_ptr(), name.length);
+        send_message(target, &header, 0)
+    }
+}
+
+#[inline(never)]
+fn receive_buffers(target: &Target, buffers: &mut [IoSliceMut<'_>], flags: c_int) -> Result<(usize, Address)> {
+    buffers.first().inspect(|buffer| QueuedReader::announce_buffer(buffer.as_ptr()));
+    let mut name = EncodedAddress::OUTPUT;
+    // SAFETY: `IoSliceMut` has the layout of `iovec`, and the header points only to `buffers` and `name`.
+    let (length, name_length) = unsafe {
+        let buffers = &*(ptr::from_ref(buffers) as *const [iovec]);
+        let mut header = create_header(buffers, name.as_mut_ptr(), name.length);
+        (receive_message(target, &mut header, flags)?, header.msg_namelen)
+    };
+    Ok((length, EncodedAddress { length: name_length, ..name }.decode_address()?))
+}
+
+#[cold]
+#[inline(never)]
+fn create_unnamed_address() -> Result<Address> {
+    EncodedAddress::NONE.decode_address()
+}
+
 struct Simulator;
 
 impl Backend for Simulator {
@@ -189,12 +219,15 @@ impl Backend for Simulator {
         buffers: &[IoSlice<'_>],
         destination: Option<&Address>,
     ) -> Result<usize> {
-        let mut name = destination.map_or(EncodedAddress::NONE, EncodedAddress::new);
-        // SAFETY: `IoSlice` has the layout of `iovec`, and the header points only to `buffers` and `name`.
-        unsafe {
-            let header = create_header(&*(ptr::from_ref(buffers) as *const [iovec]), name.as_mut_ptr(), name.length);
-            send_message(&Target::require(socket.as_raw_fd())?, &header, 0)
-        }
+        let target = Target::require(socket.as_raw_fd())?;
+        let (socket, payload, destination) = match (&target, buffers, destination) {
+            (Target::Network(Socket::Udp(socket)), [payload], None) => (socket, payload, None),
+            (Target::Network(Socket::Udp(socket)), [payload], Some(&Address::Internet(address))) => {
+                (socket, payload, Some(address))
+            }
+            _ => return send_buffers(&target, buffers, destination),
+        };
+        target.call_blocking(Direction::Write, 0, || socket.try_send(payload, destination))
     }
 
     fn receive_data(
@@ -203,15 +236,15 @@ impl Backend for Simulator {
         buffers: &mut [IoSliceMut<'_>],
         is_peek: bool,
     ) -> Result<(usize, Address)> {
-        let mut name = EncodedAddress::OUTPUT;
-        // SAFETY: `IoSliceMut` has the layout of `iovec`, and the header points only to `buffers` and `name`.
-        let (length, name_length) = unsafe {
-            let buffers = &*(ptr::from_ref(buffers) as *const [iovec]);
-            let mut header = create_header(buffers, name.as_mut_ptr(), name.length);
-            let flags = if is_peek { MSG_PEEK } else { 0 };
-            (receive_message(&Target::require(socket.as_raw_fd())?, &mut header, flags)?, header.msg_namelen)
+        let target = Target::require(socket.as_raw_fd())?;
+        let (Target::Network(Socket::Udp(socket)), [buffer]) = (&target, &mut *buffers) else {
+            return receive_buffers(&target, buffers, if is_peek { MSG_PEEK } else { 0 });
         };
-        Ok((length, EncodedAddress { length: name_length, ..name }.decode_address()?))
+        match receive_datagram(&target, socket, buffer, if is_peek { ReceiveMode::Peek } else { ReceiveMode::Consume })?
+        {
+            (length, Some(source)) => Ok((length, Address::Internet(source))),
+            (length, None) => create_unnamed_address().map(|address| (length, address)),
+        }
     }
 
     fn spawn_thread(

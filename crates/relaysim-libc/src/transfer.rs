@@ -6,9 +6,10 @@ use crate::descriptor::{Direction, Target, with_target};
 use crate::errors::deny_call;
 use crate::memory::{borrow_input, write_output};
 use libc::*;
-use relaysim_core::net::{Datagram, ReceiveMode, Socket};
+use relaysim_core::net::{Datagram, QueuedReader, ReceiveMode, Socket, UdpSocket};
 use relaysim_core::time::get_monotonic_ns;
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::ptr::null_mut;
 use std::time::Duration;
@@ -209,6 +210,37 @@ pub(crate) unsafe fn receive_message(target: &Target, header: &mut msghdr, flags
         Err(error) if error.kind() == io::ErrorKind::WouldBlock && target.wait_for_own_packets() => unsafe {
             try_receive_message(target, header, 0..capacity, flags)
         },
+        result => result,
+    }
+}
+
+/// As [`receive_message`] with one buffer and no control messages. The source is `None` after a `shutdown`.
+///
+/// A resumed thread misses the cache for each line of its frames, and this function needs no `msghdr` or `sockaddr`.
+#[inline]
+pub(crate) fn receive_datagram(
+    target: &Target,
+    socket: &UdpSocket,
+    buffer: &mut [u8],
+    mode: ReceiveMode,
+) -> io::Result<(usize, Option<SocketAddr>)> {
+    QueuedReader::announce_buffer(buffer.as_ptr());
+    let mut receive = || {
+        let result = socket.try_receive_datagram_in_place(mode, |Datagram { payload, source, .. }| {
+            let length = payload.len().min(buffer.len());
+            buffer[..length].copy_from_slice(&payload[..length]);
+            (length, Some(source))
+        });
+        match result {
+            Ok(_) if target.with_settings(|settings| settings.reports_drop_count) => {
+                socket.take_drop_count().and(result)
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock && target.is_receive_cancelled(0) => Ok((0, None)),
+            result => result,
+        }
+    };
+    match target.call_blocking(Direction::Read, 0, &mut receive) {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock && target.wait_for_own_packets() => receive(),
         result => result,
     }
 }

@@ -92,11 +92,15 @@ pub trait Isolation: Sync {
     fn publish_uses(&self, shard_index: usize);
     /// Describes a read that [`Self::guard_client`] would have named in one shard. All shards must have published their uses.
     fn find_read_across_shards(&self) -> Option<Failure>;
-    /// Exempts the current process from [`Self::guard_client`] until the next switch, because the test inspects it.
-    fn mark_inspection(&self);
-    /// Returns a thread of the current process in which code under test has modified a thread-local: the current one, or
-    /// else the oldest. The workspace's variables have priority over those of dependencies. `None` if it has one thread.
-    fn find_stateful_thread(&self) -> Option<ThreadSlot>;
+    /// Switches to the process of `thread` for the test, which exempts it from [`Self::guard_client`] until the next switch.
+    ///
+    /// Selects and returns a thread in which code under test has modified a thread-local: `thread`, or else the oldest. The
+    /// workspace's variables have priority over those of dependencies. The floating-point mode stays that of the caller.
+    fn start_inspection(&self, thread: ThreadSlot) -> ThreadSlot;
+    /// Exempts the current process again, after a nested inspection.
+    fn resume_inspection(&self);
+    /// Announces a later call of [`Self::start_inspection`]. It affects only speed.
+    fn prefetch_inspection(&self, thread: ThreadSlot);
     /// Returns a number above that of every [`ThreadSlot`].
     fn count_thread_slots(&self) -> u32;
     /// Lists a thread of the hosts for each distinct set of modified thread-locals.

@@ -42,6 +42,8 @@ pub(crate) struct YieldSequence {
     call_count: u8,
     /// The calls since the latest one that switched.
     skipped_count: u8,
+    /// The calls of all the thread's sequences.
+    total_count: u16,
 }
 
 /// What a real thread would keep in thread-local storage.
@@ -108,24 +110,31 @@ impl Executor {
     /// Returns whether a call of `yield_now` suspends the thread. See journal/thread-switches.md.
     ///
     /// Call n of a sequence does so with probability 1/n, because threads that spin would otherwise switch to each other
-    /// until all have parked. One of 16 calls always does: a spin loop can wait for another process, or be a livelock.
+    /// until all have parked. That falls to 1/8n for a thread that keeps yielding, as a channel's backoff does.
+    /// One of 16 calls always does: a spin loop can wait for another process, or be a livelock.
     pub(crate) fn draw_yield(&mut self, poll_count: u32) -> bool {
         const MAX_INTERVAL: u8 = 16;
+        const CALLS_PER_FACTOR: u16 = 256;
+        const MAX_FACTOR: u16 = 8;
+        let total_count = self.blocking.thread.yield_sequence.total_count.saturating_add(1);
+        let factor = total_count.div_ceil(CALLS_PER_FACTOR).min(MAX_FACTOR);
         let sequence = Some(self.blocking.thread.yield_sequence).filter(|sequence| sequence.poll_count == poll_count);
         let YieldSequence { call_count, skipped_count, .. } = sequence.unwrap_or_default();
         let call_count = (call_count + 1).min(MAX_INTERVAL);
         let is_due = skipped_count + 1 == MAX_INTERVAL
             || self.is_interrupted
             || !self.deferred_calls.is_empty()
-            || self.run_queue.draw_switch(self.get_current_owner().index(), call_count.into());
+            || self.run_queue.draw_switch(self.get_current_owner().index(), u64::from(call_count) * u64::from(factor));
         let skipped_count = if is_due { 0 } else { skipped_count + 1 };
-        self.blocking.thread.yield_sequence = YieldSequence { poll_count, call_count, skipped_count };
+        self.blocking.thread.yield_sequence = YieldSequence { poll_count, call_count, skipped_count, total_count };
         is_due
     }
 
     /// Returns the pool of the running thread, if its runtime has a limited number of such threads.
+    #[inline]
     pub(crate) fn find_runtime_pool(&mut self) -> Option<ThreadPool> {
-        let (task, current_group) = (self.current_task?, self.get_current_group());
+        let task = self.current_task.filter(|_| self.blocking.thread.context != CallContext::Blocking)?;
+        let current_group = self.get_current_group();
         let ThreadContext { context, task_context: TaskContext { driving, .. }, .. } = self.blocking.thread;
         match (self.get_affinity(task), context, driving.group) {
             _ if driving.is_exclusive => None,

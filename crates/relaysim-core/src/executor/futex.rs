@@ -3,22 +3,33 @@
 use super::{CallContext, Executor};
 use crate::task_key::TaskKey;
 use relaysim_model::{Failure, FailureKind, TaskDescription};
+use rustc_hash::FxHashMap;
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 
 /// The address of a futex, and the sequence number of a wait.
 pub(crate) type WaiterKey = (usize, u64);
 
 #[derive(Default)]
 pub(crate) struct FutexTable {
-    waiters: BTreeMap<WaiterKey, Waiter>,
+    /// By address.
+    queues: FxHashMap<usize, WaitQueue>,
     wait_count: u64,
     /// The waiter whose stack is the backtrace of the run's deadlock or timeout.
     pub(crate) stalled_task: Cell<Option<TaskKey>>,
 }
 
+/// The waiters of one futex, by their sequence numbers. Most futexes have one, which needs no allocation.
+struct WaitQueue {
+    first: Waiter,
+    later: VecDeque<Waiter>,
+}
+
+#[derive(Clone, Copy)]
 struct Waiter {
     task: TaskKey,
+    sequence_number: u64,
     /// An idle thread can wait on a condition variable forever.
     is_expected_to_end: bool,
     /// Present in a wait for a lock without a timeout. It differs from the futex's address for parking_lot.
@@ -27,17 +38,47 @@ struct Waiter {
     is_thread: bool,
 }
 
+impl WaitQueue {
+    fn find_later_index(&self, sequence_number: u64) -> Option<usize> {
+        self.later.binary_search_by_key(&sequence_number, |waiter| waiter.sequence_number).ok()
+    }
+}
+
 impl FutexTable {
+    /// Lists the waiters by their addresses and then from the oldest.
+    fn list_waiters(&self) -> impl Iterator<Item = (usize, &Waiter)> {
+        BTreeMap::from_iter(&self.queues).into_iter().flat_map(|(&address, queue)| {
+            std::iter::once(&queue.first).chain(&queue.later).map(move |waiter| (address, waiter))
+        })
+    }
+
     pub(super) fn list_tasks(&self) -> impl Iterator<Item = TaskKey> {
-        self.waiters.values().map(|waiter| waiter.task)
+        self.list_waiters().map(|(_, waiter)| waiter.task)
     }
 
-    pub(crate) fn has_waiter(&self, key: WaiterKey) -> bool {
-        self.waiters.contains_key(&key)
+    /// Only a wake removes the waiter of a wait in progress, and it takes the oldest.
+    #[inline]
+    pub(crate) fn has_waiter(&self, (address, sequence_number): WaiterKey) -> bool {
+        self.queues.get(&address).is_some_and(|queue| queue.first.sequence_number <= sequence_number)
     }
 
-    pub(crate) fn remove_waiter(&mut self, key: WaiterKey) {
-        self.waiters.remove(&key);
+    pub(crate) fn remove_waiter(&mut self, (address, sequence_number): WaiterKey) {
+        let Some(queue) = self.queues.get_mut(&address) else { return };
+        if queue.first.sequence_number == sequence_number {
+            self.pop_waiter(address);
+        } else if let Some(index) = queue.find_later_index(sequence_number) {
+            queue.later.remove(index);
+        }
+    }
+
+    #[inline]
+    fn pop_waiter(&mut self, address: usize) -> Option<TaskKey> {
+        let queue = self.queues.get_mut(&address)?;
+        let waiter = match queue.later.pop_front() {
+            Some(next_waiter) => std::mem::replace(&mut queue.first, next_waiter),
+            None => self.queues.remove(&address)?.first,
+        };
+        Some(waiter.task)
     }
 }
 
@@ -58,24 +99,23 @@ impl Executor {
         let lock_address = (is_lock && !has_timeout).then_some(lock_address);
         let futexes = &mut self.blocking.futexes;
         futexes.wait_count += 1;
-        futexes
-            .waiters
-            .insert((address, futexes.wait_count), Waiter { task, is_expected_to_end, lock_address, is_thread });
+        let waiter = Waiter { task, sequence_number: futexes.wait_count, is_expected_to_end, lock_address, is_thread };
+        match futexes.queues.entry(address) {
+            Entry::Occupied(mut queue) => queue.get_mut().later.push_back(waiter),
+            Entry::Vacant(entry) => _ = entry.insert(WaitQueue { first: waiter, later: VecDeque::new() }),
+        }
         (address, futexes.wait_count)
     }
 
     /// Wakes the `max_count` oldest waiters of the futex at `address`. Returns their number.
     pub(crate) fn wake_futex_waiters(&mut self, address: usize, max_count: usize) -> usize {
-        let mut waiters = std::mem::take(&mut self.blocking.futexes.waiters);
-        let woken_waiters = waiters.extract_if((address, 0)..(address + 1, 0), |_, _| true).take(max_count);
-        let woken_count = woken_waiters.inspect(|(_, waiter)| self.wake_task(waiter.task)).count();
-        self.blocking.futexes.waiters = waiters;
-        woken_count
+        let wake_waiter = |_| self.blocking.futexes.pop_waiter(address).map(|task| self.wake_task(task));
+        (0..max_count).map_while(wake_waiter).count()
     }
 
     /// Returns a waiter that may never get its lock because the test shares it between processes, and a description of it.
     fn find_shared_wait(&self) -> Option<(&Waiter, &'static str)> {
-        let waits = BTreeMap::from_iter(self.blocking.futexes.waiters.iter().filter_map(|(&(address, _), waiter)| {
+        let waits = BTreeMap::from_iter(self.blocking.futexes.list_waiters().filter_map(|(address, waiter)| {
             let description = if waiter.lock_address? == address {
                 self.blocking.has_leaked_frames.then_some("a lock that a dead process may hold")?
             } else {
@@ -101,10 +141,10 @@ impl Executor {
             failure.help = Some("release a lock that the test shares between processes before any wait".into());
             waiter
         } else {
-            let lock_waiters = self.blocking.futexes.waiters.iter().filter(|(_, waiter)| waiter.is_expected_to_end);
+            let lock_waiters = self.blocking.futexes.list_waiters().filter(|(_, waiter)| waiter.is_expected_to_end);
             // Only the waits of one host have the same order for every shard count.
             let get_rank = |waiter: &Waiter| (waiter.is_thread, self.get_task_host(waiter.task));
-            let oldest = lock_waiters.min_by_key(|((_, sequence_number), waiter)| (get_rank(waiter), sequence_number));
+            let oldest = lock_waiters.min_by_key(|(_, waiter)| (get_rank(waiter), waiter.sequence_number));
             let Some((_, waiter)) = oldest else { return };
             failure.lock_waiter = Some(get_rank(waiter));
             waiter

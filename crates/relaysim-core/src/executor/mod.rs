@@ -45,7 +45,7 @@ pub(crate) use preemption_points::{CLOCK_SITE_INDEX, ITERATION_INDEX};
 pub(crate) use run_queue::REVERSES_TURNS;
 pub(crate) use scheduler::{Interruption, POLL_BUDGET, POLLED_SLOT_INDEX, StartedPoll};
 pub(crate) use stacks::ThreadStack;
-pub(crate) use suspensions::InterruptibleCall;
+pub(crate) use suspensions::{InterruptibleCall, RecentObject};
 pub use table::{Affinity, BoxedFuture};
 pub(crate) use threads::{SuspendedWorker, ThreadPool, ThreadState};
 pub(crate) use timer::TimerState;

@@ -326,7 +326,7 @@ impl Executor {
         self.cause_index = timeline.record_event(host, event, &[]);
         // Read last, so that the registers are free for the event.
         let (future, has_object) = (slot.future.take().expect("a runnable task has a future"), slot.hint.has_object());
-        self.enter_code_under_test(timeline, owner_id);
+        self.enter_poll(timeline, owner_id);
         if self.statics.has_pinned_thread && self.get_affinity(task).is_pinned() {
             self.select_pinned_thread(0);
         }

@@ -7,6 +7,7 @@
 use super::Executor;
 use super::incarnation::IncarnationId;
 use crate::task_key::TaskKey;
+use crate::timeline::Timeline;
 use relaysim_model::{HostId, Isolation, ProcessSlot, ThreadSlot};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -94,6 +95,35 @@ impl Executor {
         }
     }
 
+    /// As [`Self::enter_code_under_test`], for the current task.
+    #[inline(always)]
+    pub(super) fn enter_poll(&mut self, timeline: &mut Timeline, owner: IncarnationId) {
+        timeline.trace.start_step();
+        self.current_incarnation = owner;
+        if self.statics.resident != Some(owner) {
+            self.select_poll_thread();
+        }
+    }
+
+    /// The poll of a suspended thread runs no code under test before it resumes, so it needs no worker.
+    #[inline(never)]
+    fn select_poll_thread(&mut self) {
+        let thread = self.current_task.and_then(|task| self.blocking.suspensions.find_thread(task));
+        let Some(thread) = thread.filter(|_| self.statics.waiting_inspectors.is_empty()) else {
+            return self.switch_to_worker();
+        };
+        self.select_process();
+        self.select_thread(thread);
+    }
+
+    /// Follows the end of a blocking call whose poll has started on the thread of that call.
+    pub(crate) fn return_to_worker(&mut self) {
+        self.select_worker_thread();
+        if self.statics.has_pinned_thread && self.current_task.is_some_and(|task| self.get_affinity(task).is_pinned()) {
+            self.select_pinned_thread(0);
+        }
+    }
+
     /// Prefetches for the third next switch, which will probably select `incarnation`. It affects only speed.
     ///
     /// Each of three calls loads the record that the previous one has prefetched, and prefetches what that leads to.
@@ -118,9 +148,20 @@ impl Executor {
 
     #[inline(never)]
     fn select_worker_thread(&mut self) {
+        self.switch_to_worker();
+    }
+
+    /// Makes the current incarnation the owner of new memory and of the preemption points.
+    #[inline(always)]
+    fn select_process(&mut self) {
         self.hooks.process_memory.inspect(|memory| memory.select_process(self.current_incarnation.index() as u32));
+        self.select_countdowns();
+    }
+
+    #[inline(always)]
+    fn switch_to_worker(&mut self) {
+        self.select_process();
         if let Some(isolation) = self.hooks.isolation {
-            self.select_countdowns();
             if let Some(thread) = self.get_incarnation(self.current_incarnation).idle_worker {
                 self.statics.thread = thread;
                 isolation.switch_thread(thread);
@@ -229,11 +270,16 @@ impl Executor {
     /// Selects a pinned worker of the current incarnation that has at most `max_poll_count` suspended polls, if any.
     #[inline(never)]
     pub(super) fn select_pinned_thread(&mut self, max_poll_count: u32) {
-        let mut workers = self.get_current_process().statics.workers.iter();
-        let worker = workers.find(|worker| worker.pin_count > 0 && worker.suspended_poll_count <= max_poll_count);
-        if let Some(&WorkerThread { slot, .. }) = worker {
-            self.restore_thread(slot);
+        if let Some(thread) = self.find_pinned_thread(max_poll_count) {
+            self.restore_thread(thread);
         }
+    }
+
+    fn find_pinned_thread(&mut self, max_poll_count: u32) -> Option<ThreadSlot> {
+        let mut workers = self.get_current_process().statics.workers.iter();
+        workers
+            .find(|worker| worker.pin_count > 0 && worker.suspended_poll_count <= max_poll_count)
+            .map(|worker| worker.slot)
     }
 
     pub(crate) fn get_kernel_state(&mut self, create_state: fn() -> Rc<dyn Any>) -> Rc<dyn Any> {
@@ -242,6 +288,7 @@ impl Executor {
     }
 
     /// Selects the statics of `incarnation` of `host` within the current step or, for `NONE`, those of a placeholder process.
+    #[inline]
     pub(crate) fn start_inspection(
         &mut self,
         host: HostId,
@@ -251,17 +298,23 @@ impl Executor {
         let (caller_incarnation, caller_thread) = (self.current_incarnation, self.statics.thread);
         let mut is_new_process = false;
         if incarnation != IncarnationId::NONE {
-            self.statics.resident = None;
-            self.switch_incarnation(incarnation);
-            if self.statics.has_pinned_thread {
-                self.select_pinned_thread(u32::MAX);
+            self.current_incarnation = incarnation;
+            if let Some(thread) = self.get_incarnation(incarnation).idle_worker {
+                self.select_process();
+                self.statics.thread = thread;
+            } else {
+                self.select_worker_thread();
             }
-            if let Some(thread) = self.hooks.isolation.and_then(Isolation::find_stateful_thread) {
-                self.select_thread(thread);
+            if self.statics.has_pinned_thread {
+                self.statics.thread = self.find_pinned_thread(u32::MAX).unwrap_or(self.statics.thread);
             }
         } else if let Some(isolation) = self.hooks.isolation {
             is_new_process = self.select_placeholder_thread(isolation, host, incarnation_count);
         }
+        if let Some(isolation) = self.hooks.isolation {
+            self.statics.thread = isolation.start_inspection(self.statics.thread);
+        }
+        self.statics.resident = None;
         self.disable_countdowns();
         Inspection { caller_incarnation, caller_thread, is_new_process }
     }
@@ -280,10 +333,18 @@ impl Executor {
         true
     }
 
+    /// Prefetches what an inspection of `incarnation` reads. It affects only speed.
+    #[inline]
+    pub(crate) fn announce_inspection(&self, incarnation: IncarnationId) {
+        if let Some((isolation, thread)) = self.hooks.isolation.zip(self.get_incarnation(incarnation).idle_worker) {
+            isolation.prefetch_inspection(thread);
+        }
+    }
+
+    #[inline]
     pub(crate) fn end_inspection(&mut self, inspection: Inspection) {
         self.current_incarnation = inspection.caller_incarnation;
-        self.hooks.process_memory.inspect(|memory| memory.select_process(self.current_incarnation.0));
-        self.select_countdowns();
+        self.select_process();
         self.select_thread(inspection.caller_thread);
     }
 }

@@ -20,21 +20,56 @@ pub(crate) struct InterruptibleCall {
     pub(crate) is_restartable: bool,
 }
 
+/// What a thread has used in its latest system call on a socket, and will probably use again when it resumes.
+#[derive(Clone, Copy)]
+pub(crate) enum RecentObject {
+    DescriptorNumber,
+    Description,
+    Socket,
+    ReceiveBuffer,
+}
+
+/// The prefetched cache lines of each [`RecentObject`].
+const RECENT_LINE_COUNTS: [usize; 4] = [1, 2, 2, 4];
+
+/// The low bits of the index of a cache line.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct LineIndex(u32);
+
+impl LineIndex {
+    #[inline(always)]
+    fn from_address(address: usize) -> Self {
+        Self((address / CACHE_LINE_SIZE) as u32)
+    }
+
+    #[inline(always)]
+    fn prefetch_lines(self, line_count: usize) {
+        prefetch_lines(std::ptr::without_provenance::<u8>(self.0 as usize * CACHE_LINE_SIZE), line_count);
+    }
+}
+
 #[derive(Clone, Copy, Default)]
-#[repr(align(32))]
+#[repr(align(64))]
 struct Suspension {
-    /// The low bits of the index of a cache line in the innermost frame, or 0 while the thread runs.
-    frame_line: u32,
+    /// `None` while the thread runs.
+    task: Option<TaskKey>,
     thread: ThreadSlot,
+    /// The start of the frames.
+    frame_line: LineIndex,
+    recent_lines: [LineIndex; RECENT_LINE_COUNTS.len()],
     call: Option<InterruptibleCall>,
 }
+
+const _: () = assert!(size_of::<Suspension>() == CACHE_LINE_SIZE);
 
 #[derive(Default)]
 pub(crate) struct Suspensions {
     /// By the slot index of each thread's task. A kill leaves its entries.
     entries: Vec<Suspension>,
-    /// The `entries` whose `frame_line` is not 0.
+    /// The `entries` that have a `task`.
     suspended_count: usize,
+    /// Those of the running thread.
+    recent_lines: [LineIndex; RECENT_LINE_COUNTS.len()],
 }
 
 impl Suspensions {
@@ -47,22 +82,29 @@ impl Suspensions {
         &mut self.entries[task.index()]
     }
 
+    /// It affects only speed.
+    #[inline(always)]
+    pub(crate) fn record_use(&mut self, object: RecentObject, address: usize) {
+        self.recent_lines[object as usize] = LineIndex::from_address(address);
+    }
+
     /// `frame_address` is in the innermost frame of `thread`.
     #[inline]
     pub(crate) fn start_suspension(&mut self, task: TaskKey, thread: ThreadSlot, frame_address: usize) {
-        self.get_entry(task).thread = thread;
-        self.set_frame_line(task, (frame_address / CACHE_LINE_SIZE) as u32);
+        // The switch of stacks has a few frames of its own.
+        const SWITCH_FRAME_SIZE: usize = 3 * CACHE_LINE_SIZE;
+        let (recent_lines, entry) = (self.recent_lines, self.get_entry(task));
+        let frame_line = LineIndex::from_address(frame_address.saturating_sub(SWITCH_FRAME_SIZE));
+        (entry.thread, entry.frame_line, entry.recent_lines) = (thread, frame_line, recent_lines);
+        self.suspended_count += usize::from(entry.task.replace(task).is_none());
     }
 
     #[inline]
     pub(crate) fn end_suspension(&mut self, task: TaskKey) {
-        self.set_frame_line(task, 0);
-    }
-
-    #[inline(always)]
-    fn set_frame_line(&mut self, task: TaskKey, line: u32) {
-        let old_line = std::mem::replace(&mut self.get_entry(task).frame_line, line);
-        self.suspended_count = self.suspended_count + usize::from(line != 0) - usize::from(old_line != 0);
+        let entry = self.get_entry(task);
+        let was_suspended = entry.task.take().is_some();
+        self.recent_lines = entry.recent_lines;
+        self.suspended_count -= usize::from(was_suspended);
     }
 
     #[inline(always)]
@@ -70,17 +112,17 @@ impl Suspensions {
         self.entries.get(task.index()).filter(|_| self.suspended_count * MAX_ENTRIES_PER_THREAD >= self.entries.len())
     }
 
-    /// Returns the thread of `task` and the start of its frames, if that is suspended.
     #[inline(always)]
-    fn find_frames(&self, task: TaskKey) -> Option<(ThreadSlot, *const u8)> {
-        // The switch of stacks has a few frames of its own.
-        const SWITCH_LINE_COUNT: usize = 4;
-        let &Suspension { frame_line: line @ 1.., thread, .. } = self.find_prefetched_entry(task)? else { return None };
+    fn find_prefetched_suspension(&self, task: TaskKey) -> Option<&Suspension> {
+        let entry = self.find_prefetched_entry(task).filter(|entry| entry.task == Some(task))?;
         std::hint::cold_path();
-        Some((
-            thread,
-            std::ptr::without_provenance((line as usize).saturating_sub(SWITCH_LINE_COUNT) * CACHE_LINE_SIZE),
-        ))
+        Some(entry)
+    }
+
+    /// Returns the suspended thread of `task`, unless threads are too rare for the search to pay off.
+    #[inline(always)]
+    pub(super) fn find_thread(&self, task: TaskKey) -> Option<ThreadSlot> {
+        self.find_prefetched_suspension(task).map(|entry| entry.thread)
     }
 
     /// The first stage of the prefetch of a thread, at its wake.
@@ -93,7 +135,7 @@ impl Suspensions {
     /// table, so the walks overlap only here.
     #[inline(always)]
     pub(super) fn prefetch_stack_page(&self, task: TaskKey) {
-        self.find_frames(task).inspect(|&(_, frames)| prefetch_lines(frames, 1));
+        self.find_prefetched_suspension(task).inspect(|entry| entry.frame_line.prefetch_lines(1));
     }
 
     #[inline]
@@ -117,15 +159,17 @@ impl Executor {
     /// not overlap.
     #[inline(always)]
     pub(super) fn prefetch_thread(&self, task: TaskKey) {
-        if let Some((thread, frames)) = self.blocking.suspensions.find_frames(task) {
-            self.prefetch_frames_and_thread_locals(thread, frames);
+        if let Some(entry) = self.blocking.suspensions.find_prefetched_suspension(task) {
+            self.prefetch_suspension(task, entry);
         }
     }
 
     #[inline(never)]
-    fn prefetch_frames_and_thread_locals(&self, thread: ThreadSlot, frames: *const u8) {
-        self.hooks.isolation.inspect(|isolation| isolation.prefetch_thread(Some(thread)));
-        prefetch_lines(frames, PREFETCHED_LINE_COUNT);
+    fn prefetch_suspension(&self, task: TaskKey, entry: &Suspension) {
+        self.hooks.isolation.inspect(|isolation| isolation.prefetch_thread(Some(entry.thread)));
+        prefetch_lines(self.slot_tags.as_ptr().wrapping_add(task.index()), 1);
+        entry.frame_line.prefetch_lines(PREFETCHED_LINE_COUNT);
+        entry.recent_lines.iter().zip(RECENT_LINE_COUNTS).for_each(|(line, count)| line.prefetch_lines(count));
         self.hooks.isolation.inspect(|isolation| isolation.prefetch_thread(None));
     }
 }

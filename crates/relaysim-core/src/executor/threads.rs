@@ -17,9 +17,8 @@ use super::waker::OwnedWaker;
 use crate::task_key::TaskKey;
 use rustc_hash::{FxHashMap, FxHashSet};
 use std::any::Any;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
-use std::os::fd::RawFd;
 use std::task::{Poll, Waker};
 
 /// An idle thread wakes all waiters of its pool up to this number. Of more, it and each later poll of its process wake a few,
@@ -96,8 +95,6 @@ pub(crate) struct Threads {
     /// The pools that had an idle thread, and have not woken all their waiters.
     draining_pools: Vec<ThreadPool>,
     drawn_waiter_count: u64,
-    /// The first and the later tasks that block in a read of the socket with each descriptor.
-    pub(crate) read_queues: FxHashMap<RawFd, (TaskKey, VecDeque<TaskKey>)>,
     block_on_count: u64,
     unfinished_block_on_calls: FxHashSet<DriverId>,
 }

@@ -20,7 +20,7 @@ pub(crate) struct TaskWaits {
 }
 
 impl TaskWaits {
-    fn add_wait(&mut self, task: TaskKey, description: String) {
+    pub(crate) fn add_wait(&mut self, task: TaskKey, description: String) {
         let waits = self.registrations.entry(task).or_default();
         if waits.len() <= MAX_WAIT_COUNT && !waits.contains(&description) {
             waits.push(if waits.len() < MAX_WAIT_COUNT { description } else { "others".into() });
@@ -52,10 +52,6 @@ impl Executor {
                 let (task, location) = (self.get_task_id(task), self.get_spawn_location(task));
                 waits.add_wait(waker.task, format!("the end of task {task} ({location})"));
             }
-        }
-        let read_queues = self.processes.iter().flatten().flat_map(|process| process.threads.read_queues.values());
-        for &task in read_queues.flat_map(|(_, later_tasks)| later_tasks) {
-            waits.add_wait(task, "a socket that an earlier thread reads too".into());
         }
         for task in self.blocking.futexes.list_tasks() {
             waits.add_wait(task, "a blocking lock, condition variable or channel".into());

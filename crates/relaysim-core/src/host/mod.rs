@@ -2,6 +2,7 @@
 
 mod disk;
 mod faults;
+mod inspection_order;
 mod memory_limit;
 mod restart;
 mod signal;
@@ -81,6 +82,7 @@ impl Host {
 pub(crate) struct Hosts {
     seed: u64,
     hosts: Vec<Host>,
+    inspection_order: inspection_order::InspectionOrder,
     pub(crate) running_client_count: usize,
     pub(crate) pending_changes: VecDeque<ProcessChange>,
     /// The latest loss, stall and error of each file, latest first. It is on the side heap.
@@ -92,6 +94,7 @@ impl Hosts {
         Self {
             seed,
             hosts: Vec::new(),
+            inspection_order: Default::default(),
             running_client_count: 0,
             pending_changes: VecDeque::new(),
             disk_notes: Vec::new(),
@@ -123,6 +126,7 @@ impl Hosts {
     pub(crate) fn add_host(&mut self, id: HostId, host: Host) {
         assert_eq!(id.0 as usize, self.hosts.len(), "each interface must have a host");
         self.hosts.push(host);
+        self.inspection_order.add_host();
     }
 
     /// Starts the next incarnation of `host_id`, whose main task polls `main`.

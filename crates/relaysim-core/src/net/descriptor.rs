@@ -4,7 +4,8 @@ use super::tcp::{TcpSocket, with_live_owner};
 use super::udp::UdpSocket;
 use crate::executor::IncarnationId;
 use crate::network::{
-    DescriptionId, DescriptorSettings, Device, Errno, FIRST_DESCRIPTOR, OwnedDescriptor, SocketKey, TcpReadiness,
+    DescriptionId, DescriptorSettings, Device, Errno, FIRST_DESCRIPTOR, OwnedDescriptor, ReferenceKind, SocketKey,
+    TcpReadiness,
 };
 use crate::outcome::fail_run;
 use crate::task::can_block;
@@ -26,32 +27,28 @@ pub enum Socket {
 
 impl Socket {
     /// Returns a new reference to the socket that `descriptor` names, if it names one.
+    #[inline]
     pub fn find(descriptor: RawFd) -> Option<Self> {
-        Self::create_reference(descriptor, OwnedDescriptor::NONE, false)
+        Self::create_reference(descriptor, ReferenceKind::Temporary)
     }
 
     /// As [`Self::find`], and later calls succeed while the socket has any descriptor. An epoll registration lasts that long.
     pub fn find_registered(descriptor: RawFd) -> Option<Self> {
-        Self::create_reference(descriptor, OwnedDescriptor::NONE, true)
+        Self::create_reference(descriptor, ReferenceKind::Registered)
     }
 
     /// Takes over the reference that an owned `descriptor` holds. Dropping the result closes `descriptor`.
     pub fn from_descriptor(descriptor: RawFd) -> Option<Self> {
-        Self::create_reference(descriptor, OwnedDescriptor(descriptor), false)
+        Self::create_reference(descriptor, ReferenceKind::Owned)
     }
 
-    fn create_reference(descriptor: RawFd, owned: OwnedDescriptor, accepts_closed: bool) -> Option<Self> {
+    #[inline]
+    fn create_reference(descriptor: RawFd, kind: ReferenceKind) -> Option<Self> {
         if descriptor < FIRST_DESCRIPTOR {
             return None;
         }
-        let (key, owner) = with_idle_world(|world| {
-            world.network.add_descriptor_references(
-                &world.executor,
-                descriptor,
-                accepts_closed,
-                (owned == OwnedDescriptor::NONE).into(),
-            )
-        })??;
+        let (key, owner, owned) =
+            with_idle_world(|world| world.network.create_reference(&mut world.executor, descriptor, kind))??;
         Some(match key {
             SocketKey::Udp(id) => Self::Udp(UdpSocket { id, owner, descriptor: owned }),
             SocketKey::Tcp(id) => Self::Tcp(TcpSocket { id, owner, descriptor: owned }),
@@ -128,6 +125,7 @@ impl Socket {
         _ = with_live_owner(owner, |world| world.network.get_socket_waiters(key, false).wake_all(&mut world.executor));
     }
 
+    #[inline]
     fn get_identity(&self) -> (SocketKey, IncarnationId) {
         match self {
             Self::Udp(socket) => (SocketKey::Udp(socket.id), socket.owner),
@@ -135,12 +133,15 @@ impl Socket {
         }
     }
 
-    fn get_description_id(&self) -> DescriptionId {
+    #[inline]
+    pub(super) fn get_description_id(&self) -> DescriptionId {
         let (key, owner) = self.get_identity();
-        with_world(|world| world.network.get_description_id(&world.executor, key, owner))
+        let (Self::Udp(UdpSocket { descriptor, .. }) | Self::Tcp(TcpSocket { descriptor, .. })) = *self;
+        with_world(|world| world.network.get_description_id(&world.executor, key, owner, descriptor))
     }
 
     /// Calls `access`, which must not use sockets, with the settings that all references share.
+    #[inline]
     pub fn with_settings<T>(&self, access: impl FnOnce(&mut DescriptorSettings) -> T) -> T {
         let id = self.get_description_id();
         with_world(|world| access(world.network.get_descriptor_settings(id)))
@@ -189,7 +190,7 @@ pub fn allocate_local_descriptor() -> RawFd {
 fn get_or_create_descriptor(owned: OwnedDescriptor, key: SocketKey, owner: IncarnationId) -> RawFd {
     owned.get_number().unwrap_or_else(|| {
         with_world(|world| {
-            let id = world.network.get_description_id(&world.executor, key, owner);
+            let id = world.network.get_description_id(&world.executor, key, owner, owned);
             world.network.get_original_number(id)
         })
     })

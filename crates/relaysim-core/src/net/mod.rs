@@ -2,6 +2,7 @@
 
 mod descriptor;
 mod lookup;
+mod read_queue;
 mod receive_callbacks;
 mod tcp;
 mod udp;
@@ -14,6 +15,7 @@ pub use crate::network::{
 };
 pub use descriptor::{Socket, SocketHandle, allocate_local_descriptor};
 pub use lookup::{lookup_host, lookup_socket_addresses, parse_zoned_address};
+pub use read_queue::QueuedReader;
 pub use relaysim_model::Link;
 #[doc(hidden)]
 pub use relaysim_prefetch::record_receive_buffer;

@@ -10,11 +10,12 @@ use super::Network;
 use super::errno::Errno;
 use super::tcp::TcpSocketId;
 use super::udp::SocketId;
-use crate::executor::{Executor, IncarnationId};
+use crate::executor::{Executor, IncarnationId, RecentObject, TaskWaits};
+use crate::task_key::TaskKey;
 use relaysim_model::HostId;
 use rustc_hash::FxHashMap;
 use slab::Slab;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Debug;
 use std::os::fd::RawFd;
 
@@ -36,8 +37,17 @@ pub(crate) struct OwnedDescriptor(pub(crate) RawFd);
 impl OwnedDescriptor {
     /// The socket's first number, which exists only once it has been requested.
     pub(crate) const ORIGINAL: Self = Self(0);
-    /// That of a temporary reference.
-    pub(crate) const NONE: Self = Self(1);
+
+    /// That of a temporary reference, which closes no number. It saves the search for `id`.
+    #[inline]
+    fn create_temporary(id: DescriptionId) -> Self {
+        Self(id.0.cast_signed() + 1)
+    }
+
+    #[inline]
+    fn find_temporary_id(self) -> Option<DescriptionId> {
+        (1..FIRST_DESCRIPTOR).contains(&self.0).then(|| DescriptionId(self.0.cast_unsigned() - 1))
+    }
 
     #[inline]
     pub(crate) fn get_number(self) -> Option<RawFd> {
@@ -45,9 +55,22 @@ impl OwnedDescriptor {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReferenceKind {
+    /// A new reference, which closes no number.
+    Temporary,
+    /// As `Temporary`, also through a closed number. That then stays until its socket is closed.
+    Registered,
+    /// The reference that the number holds.
+    Owned,
+}
+
 /// Settings that are visible only through a descriptor.
 #[derive(Debug, Default)]
+#[repr(C)]
 pub struct DescriptorSettings {
+    /// `SO_RCVTIMEO` and `SO_SNDTIMEO`, or 0. Every wait reads one, so they are copies of the entries in `options`.
+    pub timeouts_us: [u64; 2],
     /// Whether `O_NONBLOCK` is clear.
     pub is_blocking: bool,
     /// Whether `shutdown` has ended the reading direction of a datagram socket.
@@ -78,6 +101,8 @@ type HostDescriptor = (HostId, RawFd);
 #[derive(Clone, Copy)]
 pub(crate) struct DescriptionId(u32);
 
+/// A blocking call reads only the first two cache lines.
+#[repr(C)]
 struct Description {
     key: SocketKey,
     owner: IncarnationId,
@@ -85,16 +110,19 @@ struct Description {
     reference_count: u32,
     /// The references that `dup` created, each of which counts towards the descriptor limit.
     duplicate_count: u32,
+    /// The task that has blocked in a read for the longest time, and the others in their order.
+    first_reader: Option<TaskKey>,
+    later_readers: VecDeque<TaskKey>,
+    settings: DescriptorSettings,
     /// The numbers from `dup` that are in the table.
     aliases: Vec<RawFd>,
-    settings: DescriptorSettings,
 }
 
 #[derive(Clone, Copy)]
 struct Number {
     id: DescriptionId,
     is_closed: bool,
-    /// It has been looked up with `accepts_closed`, so it stays until its socket is closed.
+    /// It has had a [`ReferenceKind::Registered`], so it stays until its socket is closed.
     is_registered: bool,
 }
 
@@ -105,7 +133,7 @@ impl Number {
 }
 
 #[derive(Default)]
-pub(super) struct DescriptorTable {
+pub(crate) struct DescriptorTable {
     descriptions: Slab<Description>,
     /// A dead incarnation's socket index can be reused while its references exist, so the owner is part of the key.
     sockets: FxHashMap<(SocketKey, u32), DescriptionId>,
@@ -129,6 +157,42 @@ impl DescriptorTable {
     #[inline]
     fn get_description(&mut self, id: DescriptionId) -> &mut Description {
         &mut self.descriptions[id.0 as usize]
+    }
+
+    #[inline]
+    fn find_id(&self, key: SocketKey, owner: IncarnationId, owned: OwnedDescriptor) -> Option<DescriptionId> {
+        owned.find_temporary_id().or_else(|| self.sockets.get(&(key, owner.0)).copied())
+    }
+
+    #[inline]
+    pub(crate) fn add_reader(&mut self, id: DescriptionId, task: TaskKey) {
+        let description = self.get_description(id);
+        if *description.first_reader.get_or_insert(task) != task {
+            description.later_readers.push_back(task);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn is_first_reader(&mut self, id: DescriptionId, task: TaskKey) -> bool {
+        self.get_description(id).first_reader == Some(task)
+    }
+
+    /// Returns the reader that thereby becomes the first.
+    #[inline]
+    pub(crate) fn remove_reader(&mut self, id: DescriptionId, task: TaskKey) -> Option<TaskKey> {
+        let Description { first_reader, later_readers, .. } = self.get_description(id);
+        if *first_reader != Some(task) {
+            later_readers.retain(|&reader| reader != task);
+            return None;
+        }
+        *first_reader = later_readers.pop_front();
+        *first_reader
+    }
+
+    pub(super) fn collect_waits(&self, waits: &mut TaskWaits) {
+        for &task in self.descriptions.iter().flat_map(|(_, description)| &description.later_readers) {
+            waits.add_wait(task, "a socket that an earlier thread reads too".into());
+        }
     }
 }
 
@@ -161,17 +225,27 @@ impl Network {
         executor: &Executor,
         key: SocketKey,
         owner: IncarnationId,
+        owned: OwnedDescriptor,
     ) -> DescriptionId {
-        let id = self.descriptors.sockets.get(&(key, owner.0)).copied();
+        let id = self.descriptors.find_id(key, owner, owned);
         id.unwrap_or_else(|| self.create_description(executor, key, owner))
     }
 
     #[cold]
     fn create_description(&mut self, executor: &Executor, key: SocketKey, owner: IncarnationId) -> DescriptionId {
         let original = self.allocate_descriptor(executor.get_incarnation(owner).host);
-        let (aliases, settings) = Default::default();
-        let description =
-            Description { key, owner, original, reference_count: 1, duplicate_count: 0, aliases, settings };
+        let (first_reader, later_readers, settings, aliases) = Default::default();
+        let description = Description {
+            key,
+            owner,
+            original,
+            reference_count: 1,
+            duplicate_count: 0,
+            first_reader,
+            later_readers,
+            settings,
+            aliases,
+        };
         let id = DescriptionId(self.descriptors.descriptions.insert(description) as u32);
         self.descriptors.numbers.insert(original, Number::new(id));
         self.descriptors.sockets.insert((key, owner.0), id);
@@ -187,40 +261,50 @@ impl Network {
         &mut self.descriptors.get_description(id).settings
     }
 
-    /// Returns the socket that `number` names or, with `accepts_closed`, has named, and its owner.
+    /// Returns the socket that `number` names, its owner, and the descriptor of a reference of `kind`.
     ///
     /// A number of another host is found too, so that its use is reported.
-    pub(crate) fn add_descriptor_references(
+    #[inline]
+    pub(crate) fn create_reference(
         &mut self,
-        executor: &Executor,
+        executor: &mut Executor,
         number: RawFd,
-        accepts_closed: bool,
-        added_count: u32,
-    ) -> Option<(SocketKey, IncarnationId)> {
-        let find_number = |host| Some((host, *self.descriptors.numbers.get(&(host, number))?));
-        let (host, Number { id, is_closed, is_registered }) =
-            find_number(executor.get_current_host()).or_else(|| {
-                let offset = (number - FIRST_DESCRIPTOR) as u32;
-                let own_count = self
-                    .hosts
-                    .get(executor.get_current_host().0 as usize)
-                    .map_or(0, |host| host.descriptors.number_count);
-                let own_offset = executor.get_current_host().0.wrapping_mul(self.get_descriptor_range_length());
-                let is_foreign = offset.wrapping_sub(own_offset) >= own_count;
-                is_foreign.then(|| find_number(HostId(offset / self.get_descriptor_range_length())))?
-            })?;
-        if is_closed && !accepts_closed {
+        kind: ReferenceKind,
+    ) -> Option<(SocketKey, IncarnationId, OwnedDescriptor)> {
+        let host = executor.get_current_host();
+        let entry = match self.descriptors.numbers.get_mut(&(host, number)) {
+            Some(entry) => entry,
+            None => self.find_foreign_number(host, number)?,
+        };
+        entry.is_registered |= kind == ReferenceKind::Registered;
+        if entry.is_closed && kind != ReferenceKind::Registered {
             return None;
         }
-        if accepts_closed && !is_registered {
-            self.descriptors.numbers.insert((host, number), Number { id, is_closed, is_registered: true });
-        }
-        let entry = self.descriptors.get_description(id);
-        entry.reference_count += added_count;
-        Some((entry.key, entry.owner))
+        let (id, suspensions) = (entry.id, &mut executor.blocking.suspensions);
+        suspensions.record_use(RecentObject::DescriptorNumber, std::ptr::from_ref(entry).addr());
+        let description = self.descriptors.get_description(id);
+        suspensions.record_use(RecentObject::Description, std::ptr::from_ref(description).addr());
+        let socket_address = match description.key {
+            SocketKey::Udp(id) => self.udp.locate_socket(id),
+            SocketKey::Tcp(id) => self.tcp.locate_socket(id),
+        };
+        suspensions.record_use(RecentObject::Socket, socket_address);
+        let is_temporary = kind != ReferenceKind::Owned;
+        description.reference_count += u32::from(is_temporary);
+        let owned = if is_temporary { OwnedDescriptor::create_temporary(id) } else { OwnedDescriptor(number) };
+        Some((description.key, description.owner, owned))
+    }
+
+    #[cold]
+    fn find_foreign_number(&mut self, host: HostId, number: RawFd) -> Option<&mut Number> {
+        let (offset, range_length) = ((number - FIRST_DESCRIPTOR) as u32, self.get_descriptor_range_length());
+        let own_count = self.hosts.get(host.0 as usize).map_or(0, |host| host.descriptors.number_count);
+        let is_foreign = offset.wrapping_sub(host.0.wrapping_mul(range_length)) >= own_count;
+        self.descriptors.numbers.get_mut(&(HostId(offset / range_length), number)).filter(|_| is_foreign)
     }
 
     /// Releases one reference to a socket, and returns whether the socket must now be closed.
+    #[inline]
     pub(crate) fn release_socket(
         &mut self,
         executor: &Executor,
@@ -228,15 +312,31 @@ impl Network {
         owner: IncarnationId,
         owned: OwnedDescriptor,
     ) -> bool {
+        let entry = owned.find_temporary_id().map(|id| self.descriptors.get_description(id));
+        if let Some(entry) = entry.filter(|entry| entry.reference_count > entry.duplicate_count + 1) {
+            entry.reference_count -= 1;
+            return false;
+        }
+        self.release_counted_reference(executor, key, owner, owned)
+    }
+
+    /// Continues [`Self::release_socket`], if that can close a number or the socket.
+    fn release_counted_reference(
+        &mut self,
+        executor: &Executor,
+        key: SocketKey,
+        owner: IncarnationId,
+        owned: OwnedDescriptor,
+    ) -> bool {
         let (table, incarnation) = (&mut self.descriptors, executor.get_incarnation(owner));
-        if let Some(&id) = table.sockets.get(&(key, owner.0)) {
+        if let Some(id) = table.find_id(key, owner, owned) {
             let entry = table.get_description(id);
             let (host, number) = entry.original;
             entry.reference_count -= 1;
             if entry.reference_count > 0 {
                 let is_duplicate = entry.reference_count == entry.duplicate_count;
                 entry.duplicate_count -= u32::from(is_duplicate);
-                if owned != OwnedDescriptor::NONE {
+                if owned.find_temporary_id().is_none() {
                     table.close_number((host, owned.get_number().unwrap_or(number)));
                 }
                 if is_duplicate {

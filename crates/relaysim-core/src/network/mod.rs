@@ -57,7 +57,7 @@ mod udp;
 pub(crate) use address::is_in_subnet;
 pub(crate) use binding::Device;
 pub use descriptor::DescriptorSettings;
-pub(crate) use descriptor::{DescriptionId, OwnedDescriptor, SocketKey};
+pub(crate) use descriptor::{DescriptionId, OwnedDescriptor, ReferenceKind, SocketKey};
 pub use descriptor::{FIRST_DESCRIPTOR, LOCAL_DESCRIPTORS};
 pub(crate) use errno::Errno;
 pub use filter::{FilterAction, FilteredPacket};
@@ -122,7 +122,7 @@ pub(crate) struct Network {
     /// The storage of all hosts' sockets.
     pub(crate) udp: udp::UdpTable,
     pub(crate) tcp: tcp::TcpTable,
-    descriptors: descriptor::DescriptorTable,
+    pub(crate) descriptors: descriptor::DescriptorTable,
 }
 
 impl Network {
@@ -165,6 +165,7 @@ impl Network {
             self.tcp.collect_waits(&host.tcp, &self.addresses, waits);
             waits.add_waiters(&host.address_watchers, || "an address change".into());
         }
+        self.descriptors.collect_waits(waits);
     }
 
     /// Latencies, jitter and flow hashes stay: a step in them would reorder packets or move flows without a fault.

@@ -60,7 +60,7 @@ impl Resolver {
     }
 
     pub(crate) fn find_host(&self, name: &str) -> Option<HostId> {
-        self.hosts.get(&normalize_name(name)).copied()
+        self.hosts.get(name).or_else(|| self.hosts.get(&normalize_name(name))).copied()
     }
 
     /// Returns the subnet index that the host `name` will get. The first call for a name calls `reserve_index`.

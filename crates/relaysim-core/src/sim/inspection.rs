@@ -1,9 +1,10 @@
 //! Access to the state of another host.
 
 use super::require_host;
+use crate::host::Host;
 use crate::outcome::reject_usage;
 use crate::task::call_outlined;
-use crate::world::with_world;
+use crate::world::{World, with_world};
 use std::panic::Location;
 
 /// Calls `read` with the statics of the host `host_name`, and the thread-locals of its tasks or, if that thread has
@@ -26,23 +27,27 @@ use std::panic::Location;
 /// ```
 #[track_caller]
 pub fn with_host<R>(host_name: &str, read: impl FnOnce() -> R) -> R {
-    let host = require_host(host_name);
-    if with_world(|world| world.hosts.get_host(host).incarnation_count == 0) {
+    let host = match with_world(|world| world.hosts.predict_inspected_host(host_name)) {
+        Some(host) => host,
+        None => require_host(host_name),
+    };
+    let start_inspection = |World { executor, hosts, .. }: &mut World| {
+        let &Host { incarnation, incarnation_count: count @ 1.., .. } = hosts.get_host(host) else { return None };
+        hosts.record_inspection(executor, host);
+        Some((
+            executor.start_inspection(host, incarnation, count),
+            executor.blocking.thread.inspected_host.replace(host),
+        ))
+    };
+    let Some((inspection, outer_host)) = with_world(start_inspection) else {
         reject_usage(Location::caller(), "with_host was called in the set-up function, before any host has started");
-    }
-    let inspection = with_world(|world| {
-        let state = world.hosts.get_host(host);
-        world.executor.start_inspection(host, state.incarnation, state.incarnation_count)
-    });
+    };
     let is_new_process = inspection.is_new_process;
-    let outer_host = with_world(|world| world.executor.blocking.thread.inspected_host.replace(host));
-    let mark_inspection = || with_world(|world| world.hooks.isolation).inspect(|isolation| isolation.mark_inspection());
-    mark_inspection();
     let _guard = scopeguard::guard(inspection, |inspection| {
         with_world(|world| world.executor.blocking.thread.inspected_host = outer_host);
         with_world(|world| world.executor.end_inspection(inspection));
         if outer_host.is_some() {
-            mark_inspection();
+            with_world(|world| world.hooks.isolation).inspect(|isolation| isolation.resume_inspection());
         }
     });
     if let Some(isolation) = with_world(|world| world.hooks.isolation).filter(|_| is_new_process) {

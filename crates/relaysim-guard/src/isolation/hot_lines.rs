@@ -46,7 +46,21 @@ fn list_lines(offsets: impl Iterator<Item = usize>) -> Vec<usize> {
     lines
 }
 
+#[inline]
+pub(super) fn prefetch_offsets(address: usize, offsets: &[usize]) {
+    offsets.iter().for_each(|offset| prefetch_lines(std::ptr::without_provenance::<u8>(address + offset), 1));
+}
+
 impl State {
+    /// An inspection of a host has no traps, so the statics that its polls use are a guess.
+    #[inline]
+    pub(super) fn prefetch_inspection(&self, thread: ThreadSlot) {
+        let (_, process) = self.threads.locate_thread(thread);
+        if !self.pager.prefetch_client_inspection(process) {
+            prefetch_offsets(self.pager.copies.locate_block(process), &self.hot_lines.static_offsets);
+        }
+    }
+
     /// Prefetches the record of `thread`, and the lines of the previous call's thread, whose record has arrived.
     #[inline]
     pub(super) fn prefetch_thread(&mut self, thread: Option<ThreadSlot>) {
@@ -54,12 +68,8 @@ impl State {
         thread.inspect(|&thread| threads.prefetch_record(thread));
         let Some(thread) = std::mem::replace(&mut hot_lines.pending_thread, thread) else { return };
         let (block_address, process) = threads.locate_thread(thread);
-        let prefetch_offsets = |address: usize, offsets: &[usize]| {
-            offsets.iter().for_each(|offset| prefetch_lines(std::ptr::without_provenance::<u8>(address + offset), 1));
-        };
         prefetch_offsets(block_address, &hot_lines.thread_offsets);
         prefetch_offsets(pager.copies.locate_block(process), &hot_lines.static_offsets);
-        prefetch_lines(self.process_threads.as_ptr().wrapping_add(process.0 as usize), 1);
         hot_lines.prefetch_count += 1;
         if hot_lines.prefetch_count >= hot_lines.next_sample_count {
             hot_lines.next_sample_count += MIN_SAMPLE_INTERVAL + hot_lines.prefetch_count / MIN_SAMPLE_INTERVAL;
@@ -70,7 +80,7 @@ impl State {
     /// Records the previous sample's statics and the current thread's thread-locals, and samples its statics.
     #[cold]
     pub(super) fn start_sample(&mut self) {
-        let Self { hot_lines, threads, pager, table, thread_local_guard, process_threads, .. } = self;
+        let Self { hot_lines, threads, pager, table, thread_local_guard, .. } = self;
         hot_lines.sampled_thread = None;
         with_side_heap(|| {
             let uses = pager.copies.get_sample_table().iter().map(|entry| entry.get() != 0);
@@ -79,7 +89,7 @@ impl State {
             let uses = table.thread_locals.iter().map(|symbol| threads.is_modified(symbol));
             let symbols =
                 add_sample(&mut hot_lines.thread_local_histories, uses).map(|index| &table.thread_locals[index]);
-            let has_siblings = process_threads[pager.current.0 as usize].len() > 1;
+            let has_siblings = threads.has_sibling(threads.current);
             let compared_symbols = thread_local_guard.small_symbols.iter().copied().filter(|_| has_siblings);
             let offsets = symbols.chain(compared_symbols).map(|symbol| threads.locate_variable(symbol).start);
             // Code that takes the address of a thread-local reads the word at the thread pointer.

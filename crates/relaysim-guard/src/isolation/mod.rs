@@ -243,9 +243,12 @@ impl Isolation for ProcessIsolation {
         let start_thread = |state: &mut State| {
             let thread = state.threads.create_thread(process);
             state.thread_local_guard.reset_thread(thread);
-            with_side_heap(|| {
-                state.process_threads[process.0 as usize].insert(state.threads.get_thread_id(thread), thread)
-            });
+            let live_threads = &mut state.process_threads[process.0 as usize];
+            // Of several, each has been marked.
+            if let Some((_, &sibling)) = live_threads.first_key_value() {
+                state.threads.mark_siblings([sibling, thread]);
+            }
+            with_side_heap(|| live_threads.insert(state.threads.get_thread_id(thread), thread));
             state.switch_thread(thread);
             state.seeded_thread_locals.iter().for_each(|symbol| state.threads.write_integer(symbol, seed));
             thread
@@ -314,16 +317,22 @@ impl Isolation for ProcessIsolation {
         with_state(|state| state.find_read_across_shards())?
     }
 
-    fn mark_inspection(&self) {
+    fn start_inspection(&self, thread: ThreadSlot) -> ThreadSlot {
+        let start_inspection = |state: &mut State| {
+            let thread = state.find_stateful_thread(thread).unwrap_or(thread);
+            state.switch_storage(thread);
+            state.pager.start_inspection();
+            thread
+        };
+        with_state(start_inspection).expect(MISSING_TABLE_MESSAGE)
+    }
+
+    fn resume_inspection(&self) {
         with_state(|state| state.pager.start_inspection());
     }
 
-    fn find_stateful_thread(&self) -> Option<ThreadSlot> {
-        with_state(|State { threads, thread_local_guard, process_threads, pager, .. }| {
-            let live_threads = Some(&process_threads[pager.current.0 as usize]).filter(|threads| threads.len() > 1)?;
-            let live_threads = live_threads.values().copied().filter(|&thread| thread != threads.current);
-            thread_local_guard.find_modifying_thread(threads, std::iter::once(threads.current).chain(live_threads))
-        })?
+    fn prefetch_inspection(&self, thread: ThreadSlot) {
+        with_state(|state| state.prefetch_inspection(thread));
     }
 
     fn count_thread_slots(&self) -> u32 {
@@ -389,8 +398,28 @@ impl State {
         process
     }
 
+    /// Returns the thread that an inspection uses instead of `worker`.
+    #[inline]
+    fn find_stateful_thread(&mut self, worker: ThreadSlot) -> Option<ThreadSlot> {
+        self.threads.has_sibling(worker).then_some(())?;
+        self.thread_local_guard.record_modification(&mut self.threads);
+        let live_threads = self.process_threads[self.threads.locate_thread(worker).1.0 as usize].values().copied();
+        let candidates = std::iter::once(worker).chain(live_threads.filter(|&thread| thread != worker));
+        self.thread_local_guard.find_modifying_thread(&self.threads, candidates)
+    }
+
     #[inline(always)]
     fn switch_thread(&mut self, thread: ThreadSlot) {
+        self.threads.switch_float_mode(thread);
+        self.switch_storage(thread);
+        if self.hot_lines.sampled_thread == Some(thread) {
+            self.start_sample();
+        }
+    }
+
+    /// Selects the thread-locals of `thread`, and the statics of its process.
+    #[inline(always)]
+    fn switch_storage(&mut self, thread: ThreadSlot) {
         if !(self.threads.shared_symbols.is_empty() && self.threads.constant_symbols.is_empty())
             && let Some(symbol) = self.threads.transfer_variables(thread)
         {
@@ -402,9 +431,7 @@ impl State {
             self.pager.violation = Some(Violation { restriction: Restriction::UseByInvariant, symbol });
         }
         // The result only selects one of several threads.
-        if self.thread_local_guard.has_small_variables()
-            && self.process_threads[self.pager.current.0 as usize].len() > 1
-        {
+        if self.threads.has_sibling(self.threads.current) {
             self.thread_local_guard.record_modification(&mut self.threads);
         }
         let (outgoing, incoming) = (self.pager.current, self.threads.switch_thread(thread));
@@ -418,9 +445,6 @@ impl State {
             if self.has_process_ended {
                 self.free_process(outgoing);
             }
-        }
-        if self.hot_lines.sampled_thread == Some(thread) {
-            self.start_sample();
         }
     }
 

@@ -8,6 +8,7 @@
 //!
 //! Those pages are loaded *on demand*: one keeps the value of its resident process while processes with a copy run.
 
+use super::hot_lines::prefetch_offsets;
 use super::page::{PageState, Restriction};
 use super::pager::{Pager, remove_index};
 use super::rules::get_class;
@@ -51,6 +52,8 @@ pub(super) struct Relocation {
     provisional_entries: Vec<(ProcessSlot, usize)>,
     /// The table that `with_host` has for each client. What only that has used stays unresolved in the client's own.
     inspection_tables: Vec<Box<[usize]>>,
+    /// The offsets in such a table, and in the block of a process, of the first sections that inspections have used.
+    inspected_offsets: [Vec<usize>; 2],
     /// The process before the latest switch.
     previous_process: ProcessSlot,
 }
@@ -184,6 +187,7 @@ impl Pager {
             // Relocated copies serve the inspection, so that it causes no fault.
             let own_entries = with_side_heap(|| self.copies.get_table(process).to_vec());
             self.resolve_entry(index, true);
+            self.record_inspected_section(index);
             let inspection_table = &mut self.relocation.inspection_tables[process.0 as usize];
             for (index, own_entry) in own_entries.into_iter().enumerate() {
                 if let entry @ 1.. = self.copies.get_entry(process, index) {
@@ -207,6 +211,27 @@ impl Pager {
             }
         }
         self.prepare_open_pages(process);
+    }
+
+    fn record_inspected_section(&mut self, index: usize) {
+        const MAX_SECTION_COUNT: usize = 8;
+        let ([entry_offsets, copy_offsets], mut offsets) =
+            (&mut self.relocation.inspected_offsets, self.copies.list_block_offsets(index));
+        let entry_offset = offsets.next().filter(|offset| !entry_offsets.contains(offset));
+        if entry_offset.is_some() && entry_offsets.len() < MAX_SECTION_COUNT {
+            with_side_heap(|| (entry_offsets.extend(entry_offset), copy_offsets.extend(offsets)));
+        }
+    }
+
+    /// Returns false unless `process` is a client that has been inspected.
+    #[inline]
+    pub fn prefetch_client_inspection(&self, process: ProcessSlot) -> bool {
+        let table = self.relocation.inspection_tables.get(process.0 as usize).filter(|table| !table.is_empty());
+        let prefetch_table = |table: &[usize]| {
+            prefetch_offsets(table.as_ptr().addr(), &self.relocation.inspected_offsets[0]);
+            prefetch_offsets(self.copies.locate_block(process), &self.relocation.inspected_offsets[1]);
+        };
+        table.inspect(|table| prefetch_table(table)).is_some()
     }
 
     /// Whether `with_host` has modified the current client's relocated copy of the section `index`. Its entry is then filled.
@@ -425,6 +450,7 @@ impl Pager {
     }
 
     /// Follows the switch to a process for `with_host`. An address that the caller has taken then leads to its copy too.
+    #[inline]
     pub fn start_inspection(&mut self) {
         self.use_guard.is_inspecting = true;
         if self.relocation.get_process(self.current).client_type.is_some() {

@@ -46,11 +46,6 @@ impl ThreadLocalGuard {
             .extend((symbol.class != StaticClass::Dependency && symbol.size <= MAX_SMALL_SIZE).then_some(symbol));
     }
 
-    #[inline]
-    pub fn has_small_variables(&self) -> bool {
-        !self.small_symbols.is_empty()
-    }
-
     /// Records whether the current thread has modified a small variable of the workspace, which can get its initial value again.
     #[inline(never)]
     pub fn record_modification(&self, threads: &mut Threads) {

@@ -14,6 +14,7 @@ use std::hint::black_box;
 const WORD_SIZE: usize = size_of::<usize>();
 /// The offset of the thread ID in glibc's `struct pthread`. It identifies the owner of a recursive mutex.
 const THREAD_ID_OFFSET: usize = if cfg!(target_arch = "x86_64") { 0x2d0 } else { 0xd0 };
+const MAX_INLINE_WORD_COUNT: usize = 8;
 /// Above every real thread ID.
 const FIRST_THREAD_ID: u32 = 1 << 22;
 /// The offset from the thread pointer of the address of the DTV, through which a shared library finds its thread-locals.
@@ -41,12 +42,16 @@ struct Thread {
     float_mode: FloatMode,
     /// A guarded variable of the workspace has differed from its initial value at a switch.
     is_stateful: bool,
+    /// Its process has had another thread during its life.
+    has_sibling: bool,
 }
 
 /// Its vectors and blocks are on the run heap, because code under test sees the address of a thread-local.
 pub(super) struct Threads {
     threads: Vec<Thread>,
     pub current: ThreadSlot,
+    /// The thread whose floating-point mode the processor has. It differs from `current` during an inspection.
+    float_mode_owner: ThreadSlot,
     /// The offset of the thread pointer in a block.
     pub pointer_offset: usize,
     /// Whether user code may execute `wrfsbase`.
@@ -111,6 +116,7 @@ impl Threads {
         Self {
             threads: Vec::new(),
             current: ThreadSlot::TEST,
+            float_mode_owner: ThreadSlot::TEST,
             pointer_offset: read_thread_pointer() - block.start,
             has_fsgsbase: __getauxval(libc::AT_HWCAP2) & HWCAP2_FSGSBASE != 0,
             shared_symbols: Vec::new(),
@@ -135,6 +141,7 @@ impl Threads {
             thread_id: 0,
             float_mode: FloatMode::DEFAULT,
             is_stateful: false,
+            has_sibling: false,
         };
         self.threads.get(thread.0 as usize).copied().unwrap_or_else(real_thread)
     }
@@ -195,6 +202,15 @@ impl Threads {
         self.get_thread(thread).is_stateful
     }
 
+    #[inline]
+    pub fn has_sibling(&self, thread: ThreadSlot) -> bool {
+        self.get_thread(thread).has_sibling
+    }
+
+    pub fn mark_siblings(&mut self, threads: [ThreadSlot; 2]) {
+        threads.iter().for_each(|thread| self.threads[thread.0 as usize].has_sibling = true);
+    }
+
     /// The current thread must be in a host.
     pub fn mark_stateful(&mut self) {
         self.threads[self.current.0 as usize].is_stateful = true;
@@ -221,7 +237,16 @@ impl Threads {
     }
 
     pub fn is_modified_in_thread(&self, thread: ThreadSlot, symbol: &StaticSymbol) -> bool {
-        *self.read_thread_variable(thread, symbol) != self.template[self.locate_variable(symbol)]
+        let (value, initial_value) =
+            (self.read_thread_variable(thread, symbol), &self.template[self.locate_variable(symbol)]);
+        // Most variables have a few words, for which a call of `memcmp` costs more than the comparison.
+        let ((words, bytes), (initial_words, initial_bytes)) =
+            (value.as_chunks::<WORD_SIZE>(), initial_value.as_chunks());
+        if words.len() > MAX_INLINE_WORD_COUNT {
+            return value != initial_value;
+        }
+        words.iter().zip(initial_words).any(|(word, initial)| word != initial)
+            || bytes.iter().zip(initial_bytes).any(|(byte, initial)| byte != initial)
     }
 
     /// Makes the current thread's value of `symbol` the initial one.
@@ -247,15 +272,17 @@ impl Threads {
         let is_inherited = self.get_thread(self.current).process == process;
         let float_mode = if is_inherited { FloatMode::get_current() } else { self.initial_float_mode };
         let thread_id = self.next_thread_id;
+        let thread =
+            Thread { block_address: 0, process, thread_id, float_mode, is_stateful: false, has_sibling: false };
         let slot = self.free_slots.pop().unwrap_or_else(|| {
             let layout = Layout::from_size_align(self.template.len(), self.alignment).expect("glibc's layout is valid");
             // SAFETY: the size is not zero. The guard's allocator never returns null.
             let block_address = unsafe { alloc(layout) }.expose_provenance();
-            self.threads.push(Thread { block_address, process, thread_id, float_mode, is_stateful: false });
+            self.threads.push(Thread { block_address, ..thread });
             ThreadSlot(self.threads.len() as u32 - 1)
         });
         let block_address = self.get_thread(slot).block_address;
-        self.threads[slot.0 as usize] = Thread { block_address, process, thread_id, float_mode, is_stateful: false };
+        self.threads[slot.0 as usize] = Thread { block_address, ..thread };
         let distance = block_address.wrapping_sub(self.get_thread(ThreadSlot::TEST).block_address);
         // SAFETY: the block is unused, and has the size and alignment of the template's.
         unsafe {
@@ -286,18 +313,26 @@ impl Threads {
         self.constant_symbols.iter().copied().find(|symbol| self.is_modified(symbol))
     }
 
+    #[inline]
+    pub fn switch_float_mode(&mut self, incoming: ThreadSlot) {
+        let outgoing = std::mem::replace(&mut self.float_mode_owner, incoming);
+        if outgoing == incoming {
+            return;
+        }
+        let (outgoing_mode, incoming_mode) = (FloatMode::get_current(), self.get_thread(incoming).float_mode);
+        if let Some(outgoing) = self.threads.get_mut(outgoing.0 as usize) {
+            outgoing.float_mode = outgoing_mode;
+        }
+        if incoming_mode != outgoing_mode {
+            incoming_mode.make_current(outgoing_mode);
+        }
+    }
+
     /// Returns the process of `incoming`.
     #[inline]
     pub fn switch_thread(&mut self, incoming: ThreadSlot) -> ProcessSlot {
-        let outgoing_mode = FloatMode::get_current();
-        if let Some(outgoing) = self.threads.get_mut(self.current.0 as usize) {
-            outgoing.float_mode = outgoing_mode;
-        }
         self.current = incoming;
-        let Thread { block_address, process, float_mode, .. } = self.get_thread(incoming);
-        if float_mode != outgoing_mode {
-            float_mode.make_current(outgoing_mode);
-        }
+        let Thread { block_address, process, .. } = self.get_thread(incoming);
         let pointer = block_address + self.pointer_offset;
         // SAFETY: the block is a relocated copy of a valid one, and stays allocated. `Isolation` states the callers' rule.
         unsafe {

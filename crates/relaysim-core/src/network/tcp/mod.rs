@@ -199,6 +199,12 @@ impl TcpTable {
         &mut self.sockets[id.0 as usize]
     }
 
+    /// Returns an address to prefetch.
+    #[inline]
+    pub(super) fn locate_socket(&self, id: TcpSocketId) -> usize {
+        self.sockets.get(id.0 as usize).map_or(0, |socket| std::ptr::from_ref(socket).addr())
+    }
+
     #[inline(never)]
     fn replace_timer_entry(&mut self, timeline: &mut Timeline, id: TcpSocketId, deadline_ns: u64) {
         let socket = self.socket_mut(id);

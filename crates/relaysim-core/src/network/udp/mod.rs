@@ -254,6 +254,12 @@ impl UdpTable {
         &mut self.sockets[socket.0 as usize]
     }
 
+    /// Returns an address to prefetch.
+    #[inline]
+    pub(super) fn locate_socket(&self, socket: SocketId) -> usize {
+        self.sockets.as_ptr().wrapping_add(socket.0 as usize).addr()
+    }
+
     /// Prefetches the socket that most datagrams for `interface` reach.
     #[inline(always)]
     pub(super) fn prefetch_primary_socket(&self, interface: &Interface) {

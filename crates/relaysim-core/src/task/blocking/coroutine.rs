@@ -9,6 +9,7 @@ use crate::run_local::run_local;
 use crate::task::unwinding::catch_unwind;
 use crate::world::with_world;
 use corosensei::{CoroutineResult, Yielder};
+use relaysim_model::ThreadSlot;
 use std::cell::Cell;
 use std::mem::{ManuallyDrop, swap};
 use std::panic::{AssertUnwindSafe, resume_unwind};
@@ -42,6 +43,8 @@ pub(super) struct Coroutine<R> {
     stack_kind: StackKind,
     /// Of the latest suspension.
     stack_address: usize,
+    /// The thread that was selected at the latest suspension.
+    suspended_thread: Option<ThreadSlot>,
     /// Its own context while it is suspended, and that of its caller while it runs. It is abandoned with the frames.
     thread: ManuallyDrop<ThreadContext>,
 }
@@ -70,7 +73,8 @@ impl<R> Coroutine<R> {
         let stack = acquire_stack(stack_kind);
         let stack_address = get_last_address(&stack);
         let inner = corosensei::Coroutine::with_stack(stack, body);
-        Self { inner: Some(ManuallyDrop::new(inner)), stack_kind, stack_address, thread: ManuallyDrop::default() }
+        let (inner, thread) = (Some(ManuallyDrop::new(inner)), ManuallyDrop::default());
+        Self { inner, stack_kind, stack_address, suspended_thread: None, thread }
     }
 
     /// Returns `None` if the coroutine suspends or has already returned. Its panic propagates.
@@ -92,7 +96,11 @@ impl<R> Coroutine<R> {
         with_world(|world| {
             // The event loop selects the thread of each poll itself.
             if matches!(self.stack_kind, StackKind::BlockingCall(_)) {
-                world.executor.restore_thread(outer_slot);
+                // The executor may have selected the call's own thread for this poll.
+                match self.suspended_thread.replace(world.executor.statics.get_thread()) == Some(outer_slot) {
+                    true if result.is_some() => world.executor.return_to_worker(),
+                    _ => world.executor.restore_thread(outer_slot),
+                }
             }
             swap(&mut world.executor.blocking.thread, &mut self.thread);
         });

@@ -5,7 +5,6 @@
 mod coroutine;
 mod futex;
 mod managed_thread;
-mod read_queue;
 mod stack;
 mod teardown;
 mod worker;
@@ -14,7 +13,6 @@ pub use futex::wake_futex;
 pub(crate) use futex::with_futex_wait;
 pub(crate) use managed_thread::{block_until_ready, can_wait};
 pub use managed_thread::{report_thread_panic, spawn_thread, yield_thread};
-pub use read_queue::QueuedReader;
 pub use teardown::{abandon_dead_destructor, is_killed};
 pub(crate) use teardown::{call_as_destructor, drop_dead_futures, release_std_locks};
 pub(crate) use worker::run_workers;
@@ -54,6 +52,8 @@ impl<R> Drop for BlockingCall<R> {
 }
 
 /// Calls `function` on its own stack. [`block_on`] can wait inside it.
+///
+/// While it waits, the polls of its task can run on its thread, so they must run no other code under test.
 pub fn call_blocking<R: 'static>(function: impl FnOnce() -> R + 'static) -> impl Future<Output = R> {
     call_on_coroutine(StackKind::DEFAULT, move || call_as_thread_root(|| call_on_thread(None, function)))
 }
