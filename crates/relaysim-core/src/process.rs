@@ -128,7 +128,7 @@ pub fn list_host_addresses() -> Vec<std::net::IpAddr> {
 
 /// Wakes `waker` at the next change of [`list_host_addresses`].
 pub fn watch_host_addresses(waker: &std::task::Waker) {
-    with_idle_world(|world| world.network.watch_addresses(&mut world.executor, waker));
+    with_idle_world(|world| world.network.hosts.watch_addresses(&mut world.executor, waker));
 }
 
 /// Wakes `waker` when a fault next moves the current host's wall clock or boot clock against its monotonic clock.
@@ -152,14 +152,18 @@ pub fn get_cpu_time_ns() -> u64 {
 
 /// Returns the argument of [`Sim::set_descriptor_limit`](crate::Sim) for the current host.
 pub fn get_descriptor_limit() -> Option<u32> {
-    with_idle_world(|world| world.network.get_descriptor_limit(world.executor.get_current_host()))?
+    with_idle_world(|world| world.network.hosts.get_descriptor_limit(world.executor.get_current_host()))?
 }
 
 /// Returns how many files the current process can have open beside its sockets. `with_host` has no limit.
 pub fn get_file_limit() -> Option<u32> {
     with_idle_world(|world| {
         let owner = world.executor.get_incarnation(world.executor.get_current_incarnation());
-        world.network.count_free_descriptors(owner).filter(|_| world.executor.blocking.thread.inspected_host.is_none())
+        world
+            .network
+            .hosts
+            .count_free_descriptors(owner)
+            .filter(|_| world.executor.blocking.thread.inspected_host.is_none())
     })?
 }
 
@@ -188,7 +192,7 @@ pub fn count_threads() -> usize {
 pub fn set_descriptor_limit(limit: u32) {
     with_idle_world(|world| {
         let owner = world.executor.get_incarnation(world.executor.get_current_incarnation());
-        world.network.set_process_descriptor_limit(owner, limit);
+        world.network.hosts.set_process_descriptor_limit(owner, limit);
     });
 }
 

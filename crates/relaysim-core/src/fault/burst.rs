@@ -177,9 +177,9 @@ impl Burst {
         // The fault has one link, so it covers only the peers whose links to the domain equal those of the path.
         let get_links =
             |host, peer| [(host, peer), (peer, host)].map(|ends| topology.network.get_link_settings(ends.0, ends.1));
-        let (links, mut peers) = (get_links(host, peer), topology.network.match_hosts(&peer_pattern).ok()?);
+        let (links, mut peers) = (get_links(host, peer), topology.network.hosts.match_hosts(&peer_pattern).ok()?);
         let members =
-            BTreeMap::from_iter(group.hosts.iter().map(|&host| (topology.network.get_link_class(host), host)));
+            BTreeMap::from_iter(group.hosts.iter().map(|&host| (topology.network.hosts.get_link_class(host), host)));
         peers.retain(|&peer| members.values().all(|&host| get_links(host, peer) == links));
         (!peers.is_empty()).then(|| (group, topology.create_host_group(&peer_pattern, peers).pattern))
     }

@@ -51,7 +51,7 @@ impl Topology<'_> {
 
     /// Returns the hosts that `fault` affects, or why it is invalid.
     pub(super) fn resolve_fault(&self, fault: &Fault) -> Result<Vec<HostId>, String> {
-        let hosts = self.network.match_hosts(&fault.host)?;
+        let hosts = self.network.hosts.match_hosts(&fault.host)?;
         if uses_disk(FaultType::from(&fault.kind)) && !self.timeline.is_std_virtualized {
             return Err("hosts have no disk unless the test calls Sim::virtualize_std".to_owned());
         }
@@ -70,6 +70,6 @@ impl Topology<'_> {
             TriggerEvent::Log(text) if text.is_empty() => return Err("the trigger's log text is empty".to_owned()),
             TriggerEvent::Log(_) => {}
         }
-        trigger.host.as_deref().map(|pattern| self.network.match_hosts(pattern)).transpose()
+        trigger.host.as_deref().map(|pattern| self.network.hosts.match_hosts(pattern)).transpose()
     }
 }

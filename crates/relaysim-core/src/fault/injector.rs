@@ -79,7 +79,7 @@ impl FaultInjector {
         plans: Vec<FaultPlan>,
     ) -> Result<(), String> {
         if !(schedule.faults.is_empty() && plans.is_empty()) {
-            self.statistics = StatisticsRecorder::new(context.network.match_hosts("*")?.len());
+            self.statistics = StatisticsRecorder::new(context.network.hosts.match_hosts("*")?.len());
         }
         self.replace_schedule(context, schedule)?;
         self.install_plans(context, plans);

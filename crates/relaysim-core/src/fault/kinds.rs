@@ -25,7 +25,7 @@ impl Topology<'_> {
                 !self.hosts.get_host(host).is_client
             }
             FaultType::Partition | FaultType::Hold | FaultType::Link => self.hosts.len() > 1,
-            FaultType::NatRebind => self.network.is_behind_nat(host),
+            FaultType::NatRebind => self.network.hosts.is_behind_nat(host),
             _ if uses_disk(fault_type) => self.timeline.is_std_virtualized,
             _ => true,
         }
@@ -52,9 +52,9 @@ impl Topology<'_> {
                 FaultType::Signal => {
                     self.hosts.get_host(host).process.signal_handlers.contains_key(&(Signal::Sighup as i32))
                 }
-                FaultType::ResetConnections => self.network.has_tcp_connection(host),
+                FaultType::ResetConnections => self.network.tcp.has_connection(&self.network.hosts, host),
                 FaultType::ClockSet => self.timeline.has_virtual_std_clocks,
-                FaultType::DnsFailure | FaultType::DnsDelay => self.network.has_looked_up_name(host),
+                FaultType::DnsFailure | FaultType::DnsDelay => self.network.hosts.has_looked_up_name(host),
                 _ => true,
             }
     }

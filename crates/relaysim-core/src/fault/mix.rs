@@ -115,7 +115,7 @@ impl FaultMix {
 impl Topology<'_> {
     /// Returns the group of `hosts`, which are ascending. It keeps `pattern` if that matches no other host.
     pub(super) fn create_host_group(&self, pattern: &str, hosts: Vec<HostId>) -> HostGroup {
-        let is_exact = self.network.match_hosts(pattern).is_ok_and(|matches| matches == hosts);
+        let is_exact = self.network.hosts.match_hosts(pattern).is_ok_and(|matches| matches == hosts);
         let names = Vec::from_iter(hosts.iter().map(|&host| self.create_host_term(host)));
         HostGroup { pattern: if is_exact { pattern.to_owned() } else { names.join(",") }, hosts }
     }
@@ -137,6 +137,7 @@ impl Topology<'_> {
             true => Vec::from_iter(group.hosts.iter().map(|&host| self.create_host_term(host))),
             false => Vec::from_iter(group.pattern.split(',').map(|term| term.trim().to_owned())),
         };
-        Some(format!("{pattern},!{}", terms.join(",!"))).filter(|pattern| self.network.match_hosts(pattern).is_ok())
+        Some(format!("{pattern},!{}", terms.join(",!")))
+            .filter(|pattern| self.network.hosts.match_hosts(pattern).is_ok())
     }
 }

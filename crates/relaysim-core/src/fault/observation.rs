@@ -67,7 +67,7 @@ impl Topology<'_> {
         self.match_one_host(&fault.host) == Ok([host])
             && match fault.kind {
                 // Senders select among the running members of a service.
-                Restart | Stop { .. } | Signal { .. } => !self.network.is_service_member(host),
+                Restart | Stop { .. } | Signal { .. } => !self.network.hosts.is_service_member(host),
                 Pause | ClockSet { .. } | ClockDrift { .. } | DiskStall | DiskFull | DiskError { .. } => true,
                 // Even a DNS fault changes how other hosts batch their TCP segments.
                 _ => false,
@@ -75,7 +75,7 @@ impl Topology<'_> {
     }
 
     fn match_one_host(&self, pattern: &str) -> Result<[HostId; 1], Vec<HostId>> {
-        self.network.match_hosts(pattern).unwrap_or_default().try_into()
+        self.network.hosts.match_hosts(pattern).unwrap_or_default().try_into()
     }
 }
 

@@ -187,7 +187,8 @@ impl FaultProfile {
         let (hosts, fault_types) = self.draw_fault_types(topology, &mut rng.derive_stream(0))?;
         let availability = self.resolve_domains(topology, &hosts)?;
         let host_count =
-            topology.network.match_hosts(&self.hosts)?.len().min(self.max_unavailable.unwrap_or(usize::MAX)) as u64;
+            topology.network.hosts.match_hosts(&self.hosts)?.len().min(self.max_unavailable.unwrap_or(usize::MAX))
+                as u64;
         let Intensity { burst_count, automatic_burst_count, duration_divisor, split_count } = match &self.burst_count {
             Some(burst_count) => Intensity::draw_unscaled(burst_count, &mut rng),
             None => {
@@ -258,7 +259,7 @@ impl FaultProfile {
         topology: &Topology<'_>,
         rng: &mut Rng,
     ) -> Result<(Vec<HostId>, Vec<FaultType>), String> {
-        let (mut hosts, mut fault_types) = (topology.network.match_hosts(&self.hosts)?, self.fault_types.clone());
+        let (mut hosts, mut fault_types) = (topology.network.hosts.match_hosts(&self.hosts)?, self.fault_types.clone());
         fault_types.retain(|&fault_type| hosts.iter().any(|&host| topology.is_applicable(fault_type, host)));
         if fault_types.is_empty() {
             return Err(format!(
@@ -279,7 +280,7 @@ impl FaultProfile {
         let (mut availability, mut patterns) = (Availability::default(), std::collections::BTreeMap::new());
         availability.max_unavailable = self.max_unavailable;
         for pattern in &self.domains {
-            let mut hosts = topology.network.match_hosts(pattern)?;
+            let mut hosts = topology.network.hosts.match_hosts(pattern)?;
             for &host in &hosts {
                 if let Some(other_pattern) = patterns.insert(host, pattern) {
                     return Err(format!(
@@ -303,7 +304,7 @@ impl FaultProfile {
         }
         for host in topology.hosts.list_ids() {
             let (name, term) = (&topology.hosts.get_host(host).name, topology.create_host_term(host));
-            if term != *name && topology.network.match_hosts(&term)? != [host] {
+            if term != *name && topology.network.hosts.match_hosts(&term)? != [host] {
                 return Err(format!(
                     "a profile lists the host {name:?} as {term:?}, which matches others too; rename it"
                 ));

@@ -152,9 +152,9 @@ impl Hosts {
                 let event = if is_end { EventKind::HostResume {} } else { EventKind::HostSuspend {} };
                 executor.record_lifecycle_event(timeline, host, event, &[]);
                 timeline.adjust_clock(host).is_suspended = !is_end;
-                network.set_interface_down(host, !is_end);
+                network.hosts.set_interface_down(host, !is_end);
                 network.discard_host_queues(timeline, executor, host);
-                network.reschedule_tcp_timers(timeline, host);
+                network.tcp.reschedule_timers(&network.hosts, timeline, host);
                 self.update_pause(executor, host);
             }
             FaultKind::ClockSet { offset, direction } => {
@@ -165,7 +165,7 @@ impl Hosts {
             }
             FaultKind::ClockDrift { ppm } => {
                 self.change_clock_rate(timeline, executor, host, (if is_end { -ppm } else { ppm }).into());
-                network.reschedule_tcp_timers(timeline, host);
+                network.tcp.reschedule_timers(&network.hosts, timeline, host);
             }
             FaultKind::DiskStall | FaultKind::DiskFull | FaultKind::DiskError { .. } => {
                 self.get_host_mut(host).disk.get_or_insert_default().apply_fault(executor, kind, is_end)
@@ -197,20 +197,20 @@ impl Hosts {
     /// Discards the kernel's state. The process is killed afterwards.
     fn power_off(&mut self, timeline: &mut Timeline, executor: &mut Executor, network: &mut Network, host: HostId) {
         executor.record_lifecycle_event(timeline, host, EventKind::PowerOff {}, &[]);
-        network.set_interface_down(host, true);
+        network.hosts.set_interface_down(host, true);
         network.discard_host_queues(timeline, executor, host);
         // A process keeps its sockets until the kill, because its cancelled polls can still use them.
         if self.get_host(host).incarnation == IncarnationId::NONE {
             network.discard_tcp_sockets(timeline, executor, host);
         }
-        network.discard_learned_mtus(host);
-        network.clear_name_cache(host);
+        network.hosts.discard_learned_mtus(host);
+        network.hosts.clear_name_cache(host);
         self.drop_unsynced_files(timeline, executor, host);
     }
 
     fn power_on(&mut self, timeline: &mut Timeline, executor: &mut Executor, network: &mut Network, host: HostId) {
         executor.record_lifecycle_event(timeline, host, EventKind::PowerOn {}, &[]);
-        network.set_interface_down(host, false);
+        network.hosts.set_interface_down(host, false);
     }
 
     fn change_clock_rate(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId, change_ppm: i64) {

@@ -66,7 +66,9 @@ impl Socket {
     /// As [`Self::into_descriptor`], for `dup`. The result is a new number, which counts towards the limit.
     pub fn into_duplicate(self) -> std::io::Result<RawFd> {
         let id = self.get_description_id();
-        let duplicate = with_world(|world| world.network.duplicate_descriptor(&world.executor, id))?;
+        let duplicate = with_world(|world| {
+            world.network.descriptors.duplicate_descriptor(&mut world.network.hosts, &world.executor, id)
+        })?;
         std::mem::forget(self);
         Ok(duplicate)
     }
@@ -89,8 +91,8 @@ impl Socket {
             fail_run(Failure::new(FailureKind::Unsupported, message).with_help("bind the device before `connect`"));
         }
         with_live_owner(owner, |world| match key {
-            SocketKey::Udp(id) => world.network.bind_udp_device(id, device),
-            SocketKey::Tcp(id) => world.network.bind_tcp_device(id, device),
+            SocketKey::Udp(id) => world.network.udp.bind_device(&mut world.network.hosts, id, device),
+            SocketKey::Tcp(id) => world.network.tcp.bind_device(&mut world.network.hosts, id, device),
         })?;
         Ok(())
     }
@@ -137,14 +139,22 @@ impl Socket {
     pub(super) fn get_description_id(&self) -> DescriptionId {
         let (key, owner) = self.get_identity();
         let (Self::Udp(UdpSocket { descriptor, .. }) | Self::Tcp(TcpSocket { descriptor, .. })) = *self;
-        with_world(|world| world.network.get_description_id(&world.executor, key, owner, descriptor))
+        with_world(|world| {
+            world.network.descriptors.get_description_id(
+                &mut world.network.hosts,
+                &world.executor,
+                key,
+                owner,
+                descriptor,
+            )
+        })
     }
 
     /// Calls `access`, which must not use sockets, with the settings that all references share.
     #[inline]
     pub fn with_settings<T>(&self, access: impl FnOnce(&mut DescriptorSettings) -> T) -> T {
         let id = self.get_description_id();
-        with_world(|world| access(world.network.get_descriptor_settings(id)))
+        with_world(|world| access(world.network.descriptors.get_descriptor_settings(id)))
     }
 }
 
@@ -184,14 +194,22 @@ impl SocketHandle for TcpSocket {
 
 /// Returns a number in `LOCAL_DESCRIPTORS` that the current host has not used. It does not depend on other hosts.
 pub fn allocate_local_descriptor() -> RawFd {
-    with_world(|world| world.network.allocate_local_descriptor(world.executor.get_current_host()))
+    with_world(|world| {
+        world.network.descriptors.allocate_local_descriptor(&mut world.network.hosts, world.executor.get_current_host())
+    })
 }
 
 fn get_or_create_descriptor(owned: OwnedDescriptor, key: SocketKey, owner: IncarnationId) -> RawFd {
     owned.get_number().unwrap_or_else(|| {
         with_world(|world| {
-            let id = world.network.get_description_id(&world.executor, key, owner, owned);
-            world.network.get_original_number(id)
+            let id = world.network.descriptors.get_description_id(
+                &mut world.network.hosts,
+                &world.executor,
+                key,
+                owner,
+                owned,
+            );
+            world.network.descriptors.get_original_number(id)
         })
     })
 }

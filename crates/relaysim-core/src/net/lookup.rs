@@ -37,7 +37,7 @@ pub fn parse_zoned_address(name: &str, port: u16) -> Option<SocketAddr> {
 /// [Example](../../relaysim/runtime/index.html#name-lookup-tcp-and-tasks).
 pub async fn lookup_host(name: &str) -> io::Result<Vec<IpAddr>> {
     // A test may name a host "1", but not "10.0.0.1".
-    let is_host_name = || try_with_world(|world| world.network.resolver.find_host(name)).flatten().is_some();
+    let is_host_name = || try_with_world(|world| world.network.hosts.find_host(name)).flatten().is_some();
     if let Some(address) = parse_numeric_host(name).filter(|_| !is_host_name()) {
         return Ok(vec![address]);
     }

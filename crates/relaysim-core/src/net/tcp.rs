@@ -35,8 +35,10 @@ impl TcpSocket {
         if owner == IncarnationId::NONE {
             reject_usage(Location::caller(), "the set-up function created a socket; create it inside a host or client");
         }
-        with_world(|world| world.network.acquire_descriptor(&world.executor, owner))?;
-        let id = with_live_owner(owner, |world| world.network.open_tcp_socket(&world.executor, owner, is_ipv6))?;
+        with_world(|world| world.network.hosts.acquire_descriptor(&world.executor, owner))?;
+        let id = with_live_owner(owner, |world| {
+            world.network.tcp.open_socket(&mut world.network.hosts, &world.executor, owner, is_ipv6)
+        })?;
         Ok(Self { id, owner, descriptor: OwnedDescriptor::ORIGINAL })
     }
 
@@ -101,12 +103,14 @@ impl TcpSocket {
 
     /// `getsockname`.
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
-        Ok(with_live_owner(self.owner, |world| world.network.get_tcp_local_address(self.id))?)
+        Ok(with_live_owner(self.owner, |world| world.network.tcp.get_local_address(&world.network.addresses, self.id))?)
     }
 
     /// `getpeername`. It fails once the connection has ended.
     pub fn peer_addr(&self) -> io::Result<SocketAddr> {
-        Ok(with_live_owner(self.owner, |world| world.network.get_tcp_peer_address(self.id))??)
+        Ok(with_live_owner(self.owner, |world| {
+            world.network.tcp.get_tcp_peer_address(&world.network.addresses, self.id)
+        })??)
     }
 
     /// Returns and clears the pending error, as `SO_ERROR` does.
@@ -156,7 +160,7 @@ impl TcpSocket {
 
     /// Returns the current readiness.
     pub fn get_readiness(&self) -> io::Result<TcpReadiness> {
-        Ok(with_live_owner(self.owner, |world| world.network.get_tcp_readiness(self.id))?)
+        Ok(with_live_owner(self.owner, |world| world.network.tcp.get_tcp_readiness(&world.network.hosts, self.id))?)
     }
 
     /// Waits until `is_expected` accepts the socket's readiness. Any number of tasks may wait.
@@ -166,7 +170,13 @@ impl TcpSocket {
         is_expected: impl FnOnce(TcpReadiness) -> bool,
     ) -> Poll<io::Result<TcpReadiness>> {
         with_live_owner(self.owner, |world| {
-            world.network.poll_tcp_readiness(&mut world.executor, self.id, context.waker(), is_expected)
+            world.network.tcp.poll_readiness(
+                &world.network.hosts,
+                &mut world.executor,
+                self.id,
+                context.waker(),
+                is_expected,
+            )
         })
         // A process never observes the closing of its sockets at its own end.
         .unwrap_or(Poll::Pending)
@@ -259,7 +269,10 @@ impl Drop for TcpSocket {
         let Self { id, owner, descriptor } = *self;
         // Returns how long the caller lingers.
         let close = move |World { network, timeline, executor, .. }: &mut World| {
-            network.release_socket(executor, SocketKey::Tcp(id), owner, descriptor).then_some(())?;
+            network
+                .descriptors
+                .release_socket(&mut network.hosts, executor, SocketKey::Tcp(id), owner, descriptor)
+                .then_some(())?;
             let linger_seconds = network.tcp.get_linger_seconds(id);
             network.close_tcp_socket(timeline, executor, id);
             linger_seconds.filter(|&seconds| seconds > 0 && executor.get_current_incarnation() == owner)

@@ -29,7 +29,8 @@ impl UdpSocket {
         if owner == IncarnationId::NONE {
             reject_usage(Location::caller(), "the set-up function bound a socket; bind it inside a host or client");
         }
-        let id = with_world(|world| world.network.create_udp_socket(&world.executor, is_ipv6))?;
+        let id =
+            with_world(|world| world.network.udp.create_socket(&mut world.network.hosts, &world.executor, is_ipv6))?;
         Ok(Self { id, owner, descriptor: OwnedDescriptor::ORIGINAL })
     }
 
@@ -68,12 +69,12 @@ impl UdpSocket {
 
     /// The bound address, or the source address that `connect` chose.
     pub fn local_addr(&self) -> io::Result<SocketAddr> {
-        Ok(self.with_open_socket(|world| world.network.get_udp_local_address(self.id))?)
+        Ok(self.with_open_socket(|world| world.network.udp.get_local_address(&world.network.addresses, self.id))?)
     }
 
     /// The address that was passed to `connect`.
     pub fn peer_addr(&self) -> io::Result<SocketAddr> {
-        self.with_open_socket(|world| world.network.get_udp_peer_address(self.id))?
+        self.with_open_socket(|world| world.network.udp.get_peer_address(&world.network.addresses, self.id))?
     }
 
     /// Sets the default destination, and accepts datagrams only from it. A wildcard becomes the source address.
@@ -90,7 +91,7 @@ impl UdpSocket {
 
     /// `connect` with `AF_UNSPEC`: forgets the peer, and the address and port unless `bind` named them.
     pub fn disconnect(&self) -> io::Result<()> {
-        Ok(self.with_open_socket(|world| world.network.disconnect_udp_socket(self.id))?)
+        Ok(self.with_open_socket(|world| world.network.udp.disconnect_socket(&mut world.network.hosts, self.id))?)
     }
 
     /// `shutdown`. Later sends fail with `EPIPE`, even if this call fails. Receiving is not affected.
@@ -106,7 +107,9 @@ impl UdpSocket {
     /// `SO_ATTACH_REUSEPORT_CBPF`.
     #[doc(hidden)]
     pub fn attach_reuse_program(&self, program: &[super::BpfInstruction]) -> io::Result<()> {
-        Ok(self.with_open_socket(|world| world.network.attach_reuse_program(self.id, program.to_vec()))??)
+        Ok(self.with_open_socket(|world| {
+            world.network.udp.attach_reuse_program(&mut world.network.hosts, self.id, program.to_vec())
+        })??)
     }
 
     /// Starts to count the datagrams that do not fit the receive buffer.
@@ -133,7 +136,8 @@ impl UdpSocket {
 
     /// Whether a caller that can do without it gets `option`, which is `SegmentSize` or `ReceiveOffload`.
     pub fn probe_offload(&self, option: SocketOption) -> bool {
-        let result = self.with_open_socket(|world| world.network.probe_udp_offload(self.id, option));
+        let result =
+            self.with_open_socket(|world| world.network.udp.probe_offload(&mut world.network.hosts, self.id, option));
         result == Ok(true)
     }
 
@@ -160,8 +164,9 @@ impl Drop for UdpSocket {
         update_world(move |world| {
             world
                 .network
-                .release_socket(&world.executor, SocketKey::Udp(id), owner, descriptor)
-                .then(|| world.network.close_udp_socket(&mut world.executor, id))
+                .descriptors
+                .release_socket(&mut world.network.hosts, &world.executor, SocketKey::Udp(id), owner, descriptor)
+                .then(|| world.network.udp.close_socket(&mut world.network.hosts, &mut world.executor, id))
         });
     }
 }

@@ -1,7 +1,9 @@
 //! IP addresses, interned so that packets and trace records hold small identifiers, and the hosts that own them.
 
 use super::Network;
+use super::host::HostTable;
 use super::interface::Interface;
+use super::service::ServiceTable;
 use crate::executor::Executor;
 use crate::timeline::Timeline;
 use relaysim_model::{AddressId, EventKind, HostId};
@@ -273,47 +275,49 @@ impl AddressTable {
             }
         }
     }
-}
 
-impl Network {
     /// Whether a socket of `host` can use `address` now.
     #[inline]
-    pub(super) fn has_address(&self, host: HostId, address: AddressId) -> bool {
-        self.is_assigned(host, address) || self.addresses.has_flag(address, LOOPBACK_FLAG | GROUP_FLAG)
+    pub(super) fn has_address(&self, services: &ServiceTable, host: HostId, address: AddressId) -> bool {
+        self.is_assigned(services, host, address) || self.has_flag(address, LOOPBACK_FLAG | GROUP_FLAG)
     }
 
     /// Whether `address` is a primary, secondary or service address of the network interface of `host`.
     #[inline]
-    pub(super) fn is_assigned(&self, host: HostId, address: AddressId) -> bool {
-        self.addresses.get_owner(address) == host || self.services.has_address(host, address)
+    pub(super) fn is_assigned(&self, services: &ServiceTable, host: HostId, address: AddressId) -> bool {
+        self.get_owner(address) == host || services.has_address(host, address)
     }
 
-    /// Returns the addresses that `host` has now, without loopback. The primary ones are first.
-    pub(crate) fn list_host_addresses(&self, host: HostId) -> Vec<IpAddr> {
-        let Some(interface) = self.interfaces.get(host.0 as usize) else { return Vec::new() };
-        let table = &self.addresses;
-        let ids = [interface.ipv4, interface.ipv6].into_iter().chain(table.host_addresses.iter().copied());
-        ids.filter(|&id| self.is_assigned(host, id)).map(|id| table.get_ip(id)).collect()
-    }
-
-    pub(super) fn release_primary_addresses(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
-        let &Interface { ipv4, ipv6, .. } = self.get_interface(host);
-        self.update_settings(host, |settings| settings.has_changed_address = true);
-        self.addresses.released_addresses.push_back((host, [ipv4, ipv6]));
+    pub(super) fn release_primary_addresses(
+        &mut self,
+        hosts: &mut HostTable,
+        timeline: &mut Timeline,
+        executor: &mut Executor,
+        host: HostId,
+    ) {
+        let &Interface { ipv4, ipv6, .. } = hosts.get_interface(host);
+        hosts.update_settings(host, |settings| settings.has_changed_address = true);
+        self.released_addresses.push_back((host, [ipv4, ipv6]));
         for address in [ipv4, ipv6] {
-            self.addresses.set_host(address, HostId::NONE);
-            self.report_address_change(timeline, executor, host, EventKind::AddressRelease { address });
+            self.set_host(address, HostId::NONE);
+            hosts.report_address_change(timeline, executor, host, EventKind::AddressRelease { address });
         }
     }
 
-    pub(super) fn acquire_primary_addresses(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
-        let released_addresses = self.addresses.take_released_addresses(host);
-        let addresses = released_addresses.unwrap_or_else(|| self.addresses.allocate_unused_addresses(timeline));
-        let interface = self.get_interface_mut(host);
+    pub(super) fn acquire_primary_addresses(
+        &mut self,
+        hosts: &mut HostTable,
+        timeline: &mut Timeline,
+        executor: &mut Executor,
+        host: HostId,
+    ) {
+        let released_addresses = self.take_released_addresses(host);
+        let addresses = released_addresses.unwrap_or_else(|| self.allocate_unused_addresses(timeline));
+        let interface = hosts.get_interface_mut(host);
         [interface.ipv4, interface.ipv6] = addresses;
         for address in addresses {
-            self.addresses.set_host(address, host);
-            self.report_address_change(timeline, executor, host, EventKind::AddressAcquire { address });
+            self.set_host(address, host);
+            hosts.report_address_change(timeline, executor, host, EventKind::AddressAcquire { address });
         }
     }
 
@@ -322,16 +326,28 @@ impl Network {
     /// An interned address is never freed. So after `MAX_UNASSIGNED_DESTINATION_COUNT` others, an address that can never
     /// have a receiver is replaced by the unspecified one.
     #[inline(always)]
-    pub(super) fn intern_destination(&mut self, timeline: &mut Timeline, host: HostId, ip: IpAddr) -> InternedAddress {
+    pub(super) fn intern_destination(
+        &mut self,
+        hosts: &mut HostTable,
+        timeline: &mut Timeline,
+        host: HostId,
+        ip: IpAddr,
+    ) -> InternedAddress {
         match ip {
-            IpAddr::V4(ip) if let Some(entry) = self.addresses.find_consecutive_address(ip) => entry,
-            _ => self.intern_other_destination(timeline, host, ip),
+            IpAddr::V4(ip) if let Some(entry) = self.find_consecutive_address(ip) => entry,
+            _ => self.intern_other_destination(hosts, timeline, host, ip),
         }
     }
 
     #[inline(never)]
-    fn intern_other_destination(&mut self, timeline: &mut Timeline, host: HostId, mut ip: IpAddr) -> InternedAddress {
-        let (table, destinations) = (&mut self.addresses, &mut self.hosts[host.0 as usize].unassigned_destinations);
+    fn intern_other_destination(
+        &mut self,
+        hosts: &mut HostTable,
+        timeline: &mut Timeline,
+        host: HostId,
+        mut ip: IpAddr,
+    ) -> InternedAddress {
+        let (table, destinations) = (self, &mut hosts.states[host.0 as usize].unassigned_destinations);
         let can_be_primary = match ip {
             IpAddr::V4(ip) => ip.octets()[0] == FIRST_IPV4_ADDRESS.octets()[0],
             IpAddr::V6(ip) => ip.to_bits() >> 24 == FIRST_IPV6_ADDRESS.to_bits() >> 24,
@@ -345,5 +361,15 @@ impl Network {
             }
         }
         table.intern_other_address(timeline, ip)
+    }
+}
+
+impl Network {
+    /// Returns the addresses that `host` has now, without loopback. The primary ones are first.
+    pub(crate) fn list_host_addresses(&self, host: HostId) -> Vec<IpAddr> {
+        let Some(interface) = self.hosts.interfaces.get(host.0 as usize) else { return Vec::new() };
+        let table = &self.addresses;
+        let ids = [interface.ipv4, interface.ipv6].into_iter().chain(table.host_addresses.iter().copied());
+        ids.filter(|&id| self.addresses.is_assigned(&self.services, host, id)).map(|id| table.get_ip(id)).collect()
     }
 }

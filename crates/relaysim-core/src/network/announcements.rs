@@ -34,7 +34,7 @@ impl Network {
                 match announcement {
                     Announcement::Port { host, is_tcp, public } => self.nat.route_port(is_tcp, public, host),
                     Announcement::Membership { host, is_running, moment } => {
-                        self.route_services(host, is_running, moment)
+                        self.services.route_services(&self.hosts, host, is_running, moment)
                     }
                 }
             }

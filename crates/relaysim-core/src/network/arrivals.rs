@@ -274,7 +274,7 @@ mod tests {
                 let owner = add_incarnation(executor, network.add_interface(timeline, name).unwrap());
                 network.attach_process(timeline, executor, owner);
                 executor.enter_code_under_test(timeline, owner);
-                let socket = network.create_udp_socket(executor, false).unwrap();
+                let socket = network.udp.create_socket(&mut network.hosts, executor, false).unwrap();
                 network.bind_udp_address(timeline, executor, socket, ([0, 0, 0, 0], 7000).into()).unwrap();
                 socket
             });

@@ -1,8 +1,8 @@
 //! Local addresses and ports, for UDP and TCP alike.
 
-use super::Network;
 use super::address::{AddressTable, is_group_address};
 use super::errno::Errno;
+use super::service::ServiceTable;
 use crate::timeline::Timeline;
 use relaysim_model::{AddressId, Endpoint, HostId};
 use rustc_hash::FxHashMap;
@@ -123,12 +123,11 @@ impl AddressTable {
             None => (Ipv4Addr::UNSPECIFIED, port).into(),
         }
     }
-}
 
-impl Network {
     /// Checks that a socket of `host`, of the family of `ip`, can bind to `ip`. `is_free_bind` is `IP_FREEBIND`.
     pub(super) fn resolve_local_address(
         &mut self,
+        services: &ServiceTable,
         timeline: &mut Timeline,
         host: HostId,
         ip: IpAddr,
@@ -143,10 +142,10 @@ impl Network {
         if ip.is_unspecified() {
             return Ok(LocalAddress { accepts_ipv6: ip.is_ipv6(), ..wildcard });
         }
-        let interned = self.addresses.intern_address(timeline, ip);
-        if !is_free_bind && !self.has_address(host, interned.id) {
+        let interned = self.intern_address(timeline, ip);
+        if !is_free_bind && !self.has_address(services, host, interned.id) {
             return Err(Errno::AddressNotAvailable);
         }
-        Ok(wildcard.with_address(interned.id, &self.addresses))
+        Ok(wildcard.with_address(interned.id, self))
     }
 }

@@ -8,6 +8,7 @@
 
 use super::Network;
 use super::errno::Errno;
+use super::host::HostTable;
 use super::tcp::TcpSocketId;
 use super::udp::SocketId;
 use crate::executor::{Executor, IncarnationId, RecentObject, TaskWaits};
@@ -194,25 +195,13 @@ impl DescriptorTable {
             waits.add_wait(task, "a socket that an earlier thread reads too".into());
         }
     }
-}
-
-impl Network {
-    fn get_descriptor_range_length(&self) -> u32 {
-        DIVIDED_NUMBER_COUNT / (self.hosts.len() as u32).max(1)
-    }
-
-    fn allocate_descriptor(&mut self, host: HostId) -> HostDescriptor {
-        let (offset, usage) = (host.0 * self.get_descriptor_range_length(), &mut self.get_host_mut(host).descriptors);
-        usage.number_count += 1;
-        (host, FIRST_DESCRIPTOR + (offset + usage.number_count - 1) as RawFd)
-    }
 
     /// Returns a number in `LOCAL_DESCRIPTORS` that `host` has not used.
-    pub(crate) fn allocate_local_descriptor(&mut self, host: HostId) -> RawFd {
-        let offset = host.0.min(self.hosts.len() as u32) * (self.get_descriptor_range_length() / 4);
-        let count = match self.hosts.get_mut(host.0 as usize) {
+    pub(crate) fn allocate_local_descriptor(&mut self, hosts: &mut HostTable, host: HostId) -> RawFd {
+        let offset = host.0.min(hosts.states.len() as u32) * (hosts.get_descriptor_range_length() / 4);
+        let count = match hosts.states.get_mut(host.0 as usize) {
             Some(host) => &mut host.descriptors.local_number_count,
-            None => &mut self.descriptors.set_up_local_count,
+            None => &mut self.set_up_local_count,
         };
         *count += 1;
         LOCAL_DESCRIPTORS.start + (offset + *count - 1) as RawFd
@@ -222,18 +211,25 @@ impl Network {
     #[inline]
     pub(crate) fn get_description_id(
         &mut self,
+        hosts: &mut HostTable,
         executor: &Executor,
         key: SocketKey,
         owner: IncarnationId,
         owned: OwnedDescriptor,
     ) -> DescriptionId {
-        let id = self.descriptors.find_id(key, owner, owned);
-        id.unwrap_or_else(|| self.create_description(executor, key, owner))
+        let id = self.find_id(key, owner, owned);
+        id.unwrap_or_else(|| self.create_description(hosts, executor, key, owner))
     }
 
     #[cold]
-    fn create_description(&mut self, executor: &Executor, key: SocketKey, owner: IncarnationId) -> DescriptionId {
-        let original = self.allocate_descriptor(executor.get_incarnation(owner).host);
+    fn create_description(
+        &mut self,
+        hosts: &mut HostTable,
+        executor: &Executor,
+        key: SocketKey,
+        owner: IncarnationId,
+    ) -> DescriptionId {
+        let original = hosts.allocate_descriptor(executor.get_incarnation(owner).host);
         let (first_reader, later_readers, settings, aliases) = Default::default();
         let description = Description {
             key,
@@ -246,21 +242,113 @@ impl Network {
             settings,
             aliases,
         };
-        let id = DescriptionId(self.descriptors.descriptions.insert(description) as u32);
-        self.descriptors.numbers.insert(original, Number::new(id));
-        self.descriptors.sockets.insert((key, owner.0), id);
+        let id = DescriptionId(self.descriptions.insert(description) as u32);
+        self.numbers.insert(original, Number::new(id));
+        self.sockets.insert((key, owner.0), id);
         id
     }
 
     pub(crate) fn get_original_number(&mut self, id: DescriptionId) -> RawFd {
-        self.descriptors.get_description(id).original.1
+        self.get_description(id).original.1
     }
 
     #[inline]
     pub(crate) fn get_descriptor_settings(&mut self, id: DescriptionId) -> &mut DescriptorSettings {
-        &mut self.descriptors.get_description(id).settings
+        &mut self.get_description(id).settings
     }
 
+    #[cold]
+    fn find_foreign_number(&mut self, hosts: &HostTable, host: HostId, number: RawFd) -> Option<&mut Number> {
+        let (offset, range_length) = ((number - FIRST_DESCRIPTOR) as u32, hosts.get_descriptor_range_length());
+        let own_count = hosts.states.get(host.0 as usize).map_or(0, |host| host.descriptors.number_count);
+        let is_foreign = offset.wrapping_sub(host.0.wrapping_mul(range_length)) >= own_count;
+        self.numbers.get_mut(&(HostId(offset / range_length), number)).filter(|_| is_foreign)
+    }
+
+    /// Releases one reference to a socket, and returns whether the socket must now be closed.
+    #[inline]
+    pub(crate) fn release_socket(
+        &mut self,
+        hosts: &mut HostTable,
+        executor: &Executor,
+        key: SocketKey,
+        owner: IncarnationId,
+        owned: OwnedDescriptor,
+    ) -> bool {
+        let entry = owned.find_temporary_id().map(|id| self.get_description(id));
+        if let Some(entry) = entry.filter(|entry| entry.reference_count > entry.duplicate_count + 1) {
+            entry.reference_count -= 1;
+            return false;
+        }
+        self.release_counted_reference(hosts, executor, key, owner, owned)
+    }
+
+    /// Continues [`Self::release_socket`], if that can close a number or the socket.
+    fn release_counted_reference(
+        &mut self,
+        hosts: &mut HostTable,
+        executor: &Executor,
+        key: SocketKey,
+        owner: IncarnationId,
+        owned: OwnedDescriptor,
+    ) -> bool {
+        let incarnation = executor.get_incarnation(owner);
+        if let Some(id) = self.find_id(key, owner, owned) {
+            let entry = self.get_description(id);
+            let (host, number) = entry.original;
+            entry.reference_count -= 1;
+            if entry.reference_count > 0 {
+                let is_duplicate = entry.reference_count == entry.duplicate_count;
+                entry.duplicate_count -= u32::from(is_duplicate);
+                if owned.find_temporary_id().is_none() {
+                    self.close_number((host, owned.get_number().unwrap_or(number)));
+                }
+                if is_duplicate {
+                    hosts.release_descriptor(incarnation);
+                }
+                return false;
+            }
+            for number in self.descriptions.remove(id.0 as usize).aliases.into_iter().chain([number]) {
+                self.numbers.remove(&(host, number));
+            }
+            self.sockets.remove(&(key, owner.0));
+        }
+        hosts.release_descriptor(incarnation);
+        // The socket of a dead incarnation is already closed.
+        incarnation.is_alive
+    }
+
+    /// Counts a reference to `id` towards the limit of its owner, for `dup`. Returns its new number.
+    pub(crate) fn duplicate_descriptor(
+        &mut self,
+        hosts: &mut HostTable,
+        executor: &Executor,
+        id: DescriptionId,
+    ) -> Result<RawFd, Errno> {
+        let &mut Description { owner, original: (host, _), .. } = self.get_description(id);
+        hosts.acquire_descriptor(executor, owner)?;
+        let alias = hosts.allocate_descriptor(host);
+        let entry = self.get_description(id);
+        entry.duplicate_count += 1;
+        entry.aliases.push(alias.1);
+        self.numbers.insert(alias, Number::new(id));
+        Ok(alias.1)
+    }
+}
+
+impl HostTable {
+    fn get_descriptor_range_length(&self) -> u32 {
+        DIVIDED_NUMBER_COUNT / (self.states.len() as u32).max(1)
+    }
+
+    fn allocate_descriptor(&mut self, host: HostId) -> HostDescriptor {
+        let (offset, usage) = (host.0 * self.get_descriptor_range_length(), &mut self.get_host_mut(host).descriptors);
+        usage.number_count += 1;
+        (host, FIRST_DESCRIPTOR + (offset + usage.number_count - 1) as RawFd)
+    }
+}
+
+impl Network {
     /// Returns the socket that `number` names, its owner, and the descriptor of a reference of `kind`.
     ///
     /// A number of another host is found too, so that its use is reported.
@@ -274,7 +362,7 @@ impl Network {
         let host = executor.get_current_host();
         let entry = match self.descriptors.numbers.get_mut(&(host, number)) {
             Some(entry) => entry,
-            None => self.find_foreign_number(host, number)?,
+            None => self.descriptors.find_foreign_number(&self.hosts, host, number)?,
         };
         entry.is_registered |= kind == ReferenceKind::Registered;
         if entry.is_closed && kind != ReferenceKind::Registered {
@@ -293,76 +381,5 @@ impl Network {
         description.reference_count += u32::from(is_temporary);
         let owned = if is_temporary { OwnedDescriptor::create_temporary(id) } else { OwnedDescriptor(number) };
         Some((description.key, description.owner, owned))
-    }
-
-    #[cold]
-    fn find_foreign_number(&mut self, host: HostId, number: RawFd) -> Option<&mut Number> {
-        let (offset, range_length) = ((number - FIRST_DESCRIPTOR) as u32, self.get_descriptor_range_length());
-        let own_count = self.hosts.get(host.0 as usize).map_or(0, |host| host.descriptors.number_count);
-        let is_foreign = offset.wrapping_sub(host.0.wrapping_mul(range_length)) >= own_count;
-        self.descriptors.numbers.get_mut(&(HostId(offset / range_length), number)).filter(|_| is_foreign)
-    }
-
-    /// Releases one reference to a socket, and returns whether the socket must now be closed.
-    #[inline]
-    pub(crate) fn release_socket(
-        &mut self,
-        executor: &Executor,
-        key: SocketKey,
-        owner: IncarnationId,
-        owned: OwnedDescriptor,
-    ) -> bool {
-        let entry = owned.find_temporary_id().map(|id| self.descriptors.get_description(id));
-        if let Some(entry) = entry.filter(|entry| entry.reference_count > entry.duplicate_count + 1) {
-            entry.reference_count -= 1;
-            return false;
-        }
-        self.release_counted_reference(executor, key, owner, owned)
-    }
-
-    /// Continues [`Self::release_socket`], if that can close a number or the socket.
-    fn release_counted_reference(
-        &mut self,
-        executor: &Executor,
-        key: SocketKey,
-        owner: IncarnationId,
-        owned: OwnedDescriptor,
-    ) -> bool {
-        let (table, incarnation) = (&mut self.descriptors, executor.get_incarnation(owner));
-        if let Some(id) = table.find_id(key, owner, owned) {
-            let entry = table.get_description(id);
-            let (host, number) = entry.original;
-            entry.reference_count -= 1;
-            if entry.reference_count > 0 {
-                let is_duplicate = entry.reference_count == entry.duplicate_count;
-                entry.duplicate_count -= u32::from(is_duplicate);
-                if owned.find_temporary_id().is_none() {
-                    table.close_number((host, owned.get_number().unwrap_or(number)));
-                }
-                if is_duplicate {
-                    self.release_descriptor(incarnation);
-                }
-                return false;
-            }
-            for number in table.descriptions.remove(id.0 as usize).aliases.into_iter().chain([number]) {
-                table.numbers.remove(&(host, number));
-            }
-            table.sockets.remove(&(key, owner.0));
-        }
-        self.release_descriptor(incarnation);
-        // The socket of a dead incarnation is already closed.
-        incarnation.is_alive
-    }
-
-    /// Counts a reference to `id` towards the limit of its owner, for `dup`. Returns its new number.
-    pub(crate) fn duplicate_descriptor(&mut self, executor: &Executor, id: DescriptionId) -> Result<RawFd, Errno> {
-        let &mut Description { owner, original: (host, _), .. } = self.descriptors.get_description(id);
-        self.acquire_descriptor(executor, owner)?;
-        let alias = self.allocate_descriptor(host);
-        let entry = self.descriptors.get_description(id);
-        entry.duplicate_count += 1;
-        entry.aliases.push(alias.1);
-        self.descriptors.numbers.insert(alias, Number::new(id));
-        Ok(alias.1)
     }
 }

@@ -1,7 +1,7 @@
 //! `RLIMIT_NOFILE`, as far as network sockets and files use it.
 
-use super::Network;
 use super::errno::Errno;
+use super::host::HostTable;
 use crate::executor::{Executor, Incarnation, IncarnationId};
 use relaysim_model::HostId;
 
@@ -18,10 +18,10 @@ pub(super) struct DescriptorUsage {
     open_count: u32,
 }
 
-impl Network {
+impl HostTable {
     /// Returns `None` if `owner` has ended, or has no host.
     fn get_descriptor_usage(&mut self, owner: &Incarnation) -> Option<&mut DescriptorUsage> {
-        let usage = &mut self.hosts.get_mut(owner.host.0 as usize).filter(|_| owner.is_alive)?.descriptors;
+        let usage = &mut self.states.get_mut(owner.host.0 as usize).filter(|_| owner.is_alive)?.descriptors;
         if usage.incarnation_number != owner.number {
             (usage.incarnation_number, usage.process_limit, usage.open_count) = (owner.number, None, 0);
         }
@@ -47,12 +47,12 @@ impl Network {
     }
 
     pub(crate) fn get_descriptor_limit(&self, host: HostId) -> Option<u32> {
-        self.hosts.get(host.0 as usize)?.descriptors.host_limit
+        self.states.get(host.0 as usize)?.descriptors.host_limit
     }
 
     /// Returns the limit of `owner`, less its sockets.
     pub(crate) fn count_free_descriptors(&self, owner: &Incarnation) -> Option<u32> {
-        let usage = &self.hosts.get(owner.host.0 as usize)?.descriptors;
+        let usage = &self.states.get(owner.host.0 as usize)?.descriptors;
         if usage.incarnation_number != owner.number {
             return usage.host_limit;
         }

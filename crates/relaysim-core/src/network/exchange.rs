@@ -112,12 +112,12 @@ unsafe fn read_record<T: Copy>(bytes: &[u8]) -> Record<T> {
 impl Network {
     #[inline(always)]
     pub(super) fn is_remote(&self, host: HostId) -> bool {
-        self.get_interface(host).shard != self.exchange.local_shard
+        self.hosts.get_interface(host).shard != self.exchange.local_shard
     }
 
     /// Makes this the network of `local_shard`. `host_shards` must keep the groups of [`Self::group_hosts`] together.
     pub(crate) fn assign_shards(&mut self, host_shards: &[u8], local_shard: u8) {
-        self.interfaces.iter_mut().zip(host_shards).for_each(|(interface, &shard)| interface.shard = shard);
+        self.hosts.interfaces.iter_mut().zip(host_shards).for_each(|(interface, &shard)| interface.shard = shard);
         let last_shard = host_shards.iter().copied().fold(local_shard, u8::max);
         let outboxes = (0..=last_shard).map(|_| Outbox::default()).collect();
         self.exchange = Exchange { local_shard, outboxes, common_address_count: self.addresses.len(), conflict: None };

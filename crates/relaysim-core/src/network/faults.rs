@@ -4,8 +4,9 @@ use super::Network;
 use super::bandwidth::Bandwidth;
 use super::errno::Errno;
 use super::flow::{Flow, StartOrder};
+use super::host::HostTable;
 use super::link::LinkModel;
-use super::link_table::LinkId;
+use super::link_table::{LinkId, LinkTable};
 use super::packet::{Packet, PacketHeader};
 use super::route::Route;
 use super::set_up::refine_resolution;
@@ -114,12 +115,86 @@ fn check_traffic(fault: &Fault) -> Result<(), String> {
     fault.traffic.iter().try_for_each(|traffic| traffic.validate())
 }
 
+impl HostTable {
+    /// Starts or ends one power loss or suspension, during which `host` neither sends nor receives.
+    pub(crate) fn set_interface_down(&mut self, host: HostId, is_down: bool) {
+        self.update_settings(host, |settings| {
+            settings.down_count = if is_down { settings.down_count + 1 } else { settings.down_count - 1 };
+        });
+    }
+
+    /// Lists the effects of the faults of `host` that have no peers and select no traffic. `host` may be `NONE`.
+    #[inline]
+    pub(super) fn list_host_effects(&self, host: HostId) -> impl Iterator<Item = &Effect> {
+        let faults = self.states.get(host.0 as usize).map_or(&[][..], |host| &host.settings.faults);
+        faults.iter().filter(|fault| fault.paths.is_none() && fault.traffic.is_empty()).map(|fault| &fault.effect)
+    }
+
+    fn has_primary_address(&self, host: HostId) -> bool {
+        !self.list_host_effects(host).any(|effect| matches!(effect, Effect::NoAddress))
+    }
+
+    /// Checks that `host` is neither down nor wholly isolated.
+    #[inline]
+    pub(super) fn check_interface(&self, host: HostId) -> Result<(), DropReason> {
+        if self.get_settings(host).down_count > 0 {
+            return Err(DropReason::HostDown);
+        }
+        self.list_host_effects(host).try_for_each(|effect| match *effect {
+            Effect::Drop(reason) => Err(reason),
+            _ => Ok(()),
+        })
+    }
+
+    /// Returns the lowest bandwidth limit of `host`.
+    #[inline]
+    pub(super) fn find_host_bandwidth(&self, host: HostId) -> Option<Bandwidth> {
+        self.list_host_effects(host).fold(self.get_settings(host).bandwidth, |lowest, effect| match *effect {
+            Effect::Bandwidth(limit) => Some(lowest.map_or(limit, |lowest| lowest.min(limit))),
+            _ => lowest,
+        })
+    }
+
+    /// Whether a packet was sent before an active `bandwidth` fault of its destination started.
+    pub(super) fn precedes_bandwidth_fault(&self, header: &PacketHeader) -> bool {
+        let mut faults = self.get_settings(header.destination_host).faults.iter();
+        faults.any(|fault| matches!(fault.effect, Effect::Bandwidth(_)) && header.send_moment <= fault.start_order.0)
+    }
+
+    pub(super) fn has_fault(&self, host: HostId, index: u32) -> bool {
+        self.get_settings(host).faults.iter().any(|fault| fault.index == index)
+    }
+}
+
+impl LinkTable {
+    /// Returns the bandwidth from `source` to `destination` for the traffic that no `link` fault selects specifically.
+    pub(super) fn find_link_bandwidth(
+        &mut self,
+        hosts: &HostTable,
+        source: HostId,
+        destination: HostId,
+    ) -> Option<Bandwidth> {
+        let links = [(source, destination), (destination, source)].into_iter().flat_map(|(host, peer)| {
+            hosts.get_settings(host).faults.iter().filter_map(move |fault| match (&fault.effect, &fault.paths) {
+                (&Effect::Link(link, number), Some(paths))
+                    if fault.traffic.is_empty() && paths.peers.binary_search(&peer).is_ok() =>
+                {
+                    Some((number, link))
+                }
+                _ => None,
+            })
+        });
+        let link = links.max().map_or_else(|| self.get_configured_link(hosts, source, destination), |(_, link)| link);
+        self.get_model(link).bandwidth
+    }
+}
+
 impl Network {
     /// Returns why `fault` cannot apply to `hosts`, as far as the network is concerned.
     pub(crate) fn check_network_fault(&self, fault: &Fault, hosts: &[HostId]) -> Result<(), String> {
         check_traffic(fault)?;
         if let Some(peer) = fault.kind.get_peer()
-            && *self.match_shared_hosts(peer)? == *hosts
+            && *self.hosts.match_shared_hosts(peer)? == *hosts
             && hosts.len() == 1
         {
             return Err(format!("peer {peer:?} is the host itself, and faults do not affect loopback"));
@@ -128,9 +203,9 @@ impl Network {
             FaultKind::Loss { probability } => check_probability("loss", *probability),
             FaultKind::Link { link, .. } => self.links.check_link(link),
             FaultKind::Bandwidth { bits_per_second, .. } => check_bandwidth(*bits_per_second),
-            FaultKind::NatRebind => match hosts.iter().find(|&&host| !self.is_behind_nat(host)) {
+            FaultKind::NatRebind => match hosts.iter().find(|&&host| !self.hosts.is_behind_nat(host)) {
                 Some(&host) => {
-                    Err(format!("{} is not behind a NAT gateway; call Sim::add_nat", self.get_host(host).name))
+                    Err(format!("{} is not behind a NAT gateway; call Sim::add_nat", self.hosts.get_host(host).name))
                 }
                 None => Ok(()),
             },
@@ -153,8 +228,8 @@ impl Network {
     /// Lets faults on the hosts that match `pattern` select `Traffic::ExistingFlows`. It retains no allocation.
     pub(crate) fn track_flows(&mut self, pattern: &str) {
         self.path_faults.has_tracked_flows = true;
-        for host in self.match_hosts(pattern).unwrap_or_default() {
-            self.update_settings(host, |settings| settings.tracks_flows = true);
+        for host in self.hosts.match_hosts(pattern).unwrap_or_default() {
+            self.hosts.update_settings(host, |settings| settings.tracks_flows = true);
         }
     }
 
@@ -183,17 +258,17 @@ impl Network {
                 Effect::Bandwidth(Bandwidth::new(bits_per_second, queue_size))
             }
             FaultKind::SendError => {
-                let has_route = Rng::from_name(self.get_interface(host).link_key, "send-error").draw_bool(0.5);
+                let has_route = Rng::from_name(self.hosts.get_interface(host).link_key, "send-error").draw_bool(0.5);
                 Effect::SendError(if has_route { Errno::NotPermitted } else { Errno::NetworkUnreachable })
             }
             FaultKind::ChangeAddress => {
-                if self.has_primary_address(host) {
-                    self.release_primary_addresses(timeline, executor, host);
+                if self.hosts.has_primary_address(host) {
+                    self.addresses.release_primary_addresses(&mut self.hosts, timeline, executor, host);
                 }
                 Effect::NoAddress
             }
             FaultKind::NatRebind => {
-                let gateway = self.find_host_gateway(host).expect("the fault was checked");
+                let gateway = self.hosts.find_host_gateway(host).expect("the fault was checked");
                 self.nat.delete_mappings(gateway, host, timeline.clock.now_ns());
                 Effect::NatOutage
             }
@@ -204,12 +279,13 @@ impl Network {
         };
         let is_one_way =
             matches!(fault.kind, FaultKind::Partition { one_way: true, .. } | FaultKind::Hold { one_way: true, .. });
-        let peers = fault.kind.get_peer().map(|peer| self.match_shared_hosts(peer).expect("the fault was checked"));
+        let peers =
+            fault.kind.get_peer().map(|peer| self.hosts.match_shared_hosts(peer).expect("the fault was checked"));
         let paths = peers.map(|peers| PathSet { peers, is_one_way });
         self.path_faults.active_count += u32::from(paths.is_some());
         let (start_order, traffic) = ((self.arrivals.moment, timeline.trace.event_count()), fault.traffic.clone());
         let active_fault = ActiveFault { index, start_order, traffic, paths, effect };
-        self.update_settings(host, |settings| settings.faults.push(active_fault));
+        self.hosts.update_settings(host, |settings| settings.faults.push(active_fault));
         match fault.kind {
             FaultKind::Link { .. } => self.queues.outdated_links.push(host),
             FaultKind::Bandwidth { .. } => self.queues.outdated_hosts.push(host),
@@ -224,8 +300,9 @@ impl Network {
         index: u32,
         host: HostId,
     ) {
-        let Some(fault) =
-            self.update_settings(host, |settings| settings.faults.extract_if(.., |fault| fault.index == index).next())
+        let Some(fault) = self
+            .hosts
+            .update_settings(host, |settings| settings.faults.extract_if(.., |fault| fault.index == index).next())
         else {
             return;
         };
@@ -242,29 +319,11 @@ impl Network {
             }
             Effect::Link(..) => self.queues.outdated_links.push(host),
             Effect::Bandwidth(_) => self.queues.outdated_hosts.push(host),
-            Effect::NoAddress if self.has_primary_address(host) => {
-                self.acquire_primary_addresses(timeline, executor, host)
+            Effect::NoAddress if self.hosts.has_primary_address(host) => {
+                self.addresses.acquire_primary_addresses(&mut self.hosts, timeline, executor, host)
             }
             _ => {}
         }
-    }
-
-    /// Starts or ends one power loss or suspension, during which `host` neither sends nor receives.
-    pub(crate) fn set_interface_down(&mut self, host: HostId, is_down: bool) {
-        self.update_settings(host, |settings| {
-            settings.down_count = if is_down { settings.down_count + 1 } else { settings.down_count - 1 };
-        });
-    }
-
-    /// Lists the effects of the faults of `host` that have no peers and select no traffic. `host` may be `NONE`.
-    #[inline]
-    pub(super) fn list_host_effects(&self, host: HostId) -> impl Iterator<Item = &Effect> {
-        let faults = self.hosts.get(host.0 as usize).map_or(&[][..], |host| &host.settings.faults);
-        faults.iter().filter(|fault| fault.paths.is_none() && fault.traffic.is_empty()).map(|fault| &fault.effect)
-    }
-
-    fn has_primary_address(&self, host: HostId) -> bool {
-        !self.list_host_effects(host).any(|effect| matches!(effect, Effect::NoAddress))
     }
 
     #[cold]
@@ -281,21 +340,9 @@ impl Network {
         end: PacketEnd,
     ) -> impl Iterator<Item = &ActiveFault> {
         let observer = if end == PacketEnd::Source { header.source_host } else { header.destination_host };
-        self.get_settings(host).faults.iter().filter(move |fault| {
+        self.hosts.get_settings(host).faults.iter().filter(move |fault| {
             fault.paths.as_ref().is_none_or(|paths| paths.contains(host, header))
                 && (fault.traffic.is_empty() || self.selects_flow(fault, observer, header.get_flow()))
-        })
-    }
-
-    /// Checks that `host` is neither down nor wholly isolated.
-    #[inline]
-    pub(super) fn check_interface(&self, host: HostId) -> Result<(), DropReason> {
-        if self.get_settings(host).down_count > 0 {
-            return Err(DropReason::HostDown);
-        }
-        self.list_host_effects(host).try_for_each(|effect| match *effect {
-            Effect::Drop(reason) => Err(reason),
-            _ => Ok(()),
         })
     }
 
@@ -321,18 +368,13 @@ impl Network {
     pub(super) fn find_send_error(&self, protocol: Protocol, route: Route) -> Option<Errno> {
         let is_selected =
             |fault| self.selects_flow(fault, route.source_host, Flow::new(protocol, route.source, route.destination));
-        self.get_settings(route.source_host).faults.iter().find_map(|fault| match fault.effect {
-            Effect::SendError(errno) if !self.is_local_route(route) && is_selected(fault) => Some(errno),
+        self.hosts.get_settings(route.source_host).faults.iter().find_map(|fault| match fault.effect {
+            Effect::SendError(errno)
+                if !self.addresses.is_local_route(&self.hosts, &self.services, route) && is_selected(fault) =>
+            {
+                Some(errno)
+            }
             _ => None,
-        })
-    }
-
-    /// Returns the lowest bandwidth limit of `host`.
-    #[inline]
-    pub(super) fn find_host_bandwidth(&self, host: HostId) -> Option<Bandwidth> {
-        self.list_host_effects(host).fold(self.get_settings(host).bandwidth, |lowest, effect| match *effect {
-            Effect::Bandwidth(limit) => Some(lowest.map_or(limit, |lowest| lowest.min(limit))),
-            _ => lowest,
         })
     }
 
@@ -348,33 +390,11 @@ impl Network {
         links.max().map(|(_, link, fault_index)| (link, fault_index))
     }
 
-    /// Returns the bandwidth from `source` to `destination` for the traffic that no `link` fault selects specifically.
-    pub(super) fn find_link_bandwidth(&mut self, source: HostId, destination: HostId) -> Option<Bandwidth> {
-        let links = [(source, destination), (destination, source)].into_iter().flat_map(|(host, peer)| {
-            self.get_settings(host).faults.iter().filter_map(move |fault| match (&fault.effect, &fault.paths) {
-                (&Effect::Link(link, number), Some(paths))
-                    if fault.traffic.is_empty() && paths.peers.binary_search(&peer).is_ok() =>
-                {
-                    Some((number, link))
-                }
-                _ => None,
-            })
-        });
-        let link = links.max().map_or_else(|| self.get_configured_link(source, destination), |(_, link)| link);
-        self.links.get_model(link).bandwidth
-    }
-
-    /// Whether a packet was sent before an active `bandwidth` fault of its destination started.
-    pub(super) fn precedes_bandwidth_fault(&self, header: &PacketHeader) -> bool {
-        let mut faults = self.get_settings(header.destination_host).faults.iter();
-        faults.any(|fault| matches!(fault.effect, Effect::Bandwidth(_)) && header.send_moment <= fault.start_order.0)
-    }
-
     /// Applies the destination's `isolate` faults to a packet that leaves its ingress queue.
     pub(super) fn check_isolation(&self, header: &PacketHeader) -> Result<(), DropReason> {
         // A gateway has already translated the flow, so its hash would select other flows than on the link.
         let is_comparable = |traffic: &Traffic| {
-            !(matches!(traffic, Traffic::FlowFraction(_)) && self.is_behind_nat(header.destination_host))
+            !(matches!(traffic, Traffic::FlowFraction(_)) && self.hosts.is_behind_nat(header.destination_host))
         };
         self.list_packet_faults(header.destination_host, header, PacketEnd::Destination).try_for_each(|fault| {
             match fault.effect {
@@ -382,10 +402,6 @@ impl Network {
                 _ => Ok(()),
             }
         })
-    }
-
-    pub(super) fn has_fault(&self, host: HostId, index: u32) -> bool {
-        self.get_settings(host).faults.iter().any(|fault| fault.index == index)
     }
 
     /// Applies the `loss` faults of both hosts to each fragment, and returns the sum of their `delay` faults in nanoseconds.
@@ -421,7 +437,7 @@ impl Network {
             Some((host, fault.index))
         });
         let Some((host, index)) = hold else { return Some(packet) };
-        match self.get_host_mut(host).settings.faults.iter_mut().find(|fault| fault.index == index) {
+        match self.hosts.get_host_mut(host).settings.faults.iter_mut().find(|fault| fault.index == index) {
             Some(ActiveFault { effect: Effect::Hold(packets), .. }) => packets.push(packet),
             _ => unreachable!("fault {index} is an active hold"),
         }

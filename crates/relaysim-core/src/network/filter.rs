@@ -141,8 +141,8 @@ impl Network {
         let view = FilteredPacket {
             time: Duration::from_nanos(timeline.clock.now_ns()),
             protocol: packet.protocol,
-            source: self.to_socket_address(packet.source(), false),
-            destination: self.to_socket_address(packet.destination(), false),
+            source: self.addresses.to_socket_address(packet.source(), false),
+            destination: self.addresses.to_socket_address(packet.destination(), false),
             payload: if packet.protocol == Protocol::Tcp { packet.get_data() } else { packet.payload() },
         };
         (self.filters.list_functions(packet), view)

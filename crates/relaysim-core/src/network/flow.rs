@@ -108,7 +108,7 @@ impl Network {
             Traffic::FlowFraction(fraction) => {
                 flow.derive_stream(&Rng::from_name(self.seed, "flow-fraction"), &self.addresses).draw_bool(fraction)
             }
-            Traffic::ExistingFlows => (self.get_host(observer).flows.0.get(&flow))
+            Traffic::ExistingFlows => (self.hosts.get_host(observer).flows.0.get(&flow))
                 .is_some_and(|flow| flow.expiry_ns > self.arrivals.now_ns && flow.start_order < start_order),
         }
     }
@@ -116,9 +116,9 @@ impl Network {
     /// Records a packet that leaves its source or reaches its destination.
     pub(super) fn track_flow(&mut self, packet: &Packet, is_outbound: bool) {
         let hosts = [packet.source_host, packet.destination_host];
-        if hosts.iter().any(|&host| self.get_settings(host).tracks_flows) {
+        if hosts.iter().any(|&host| self.hosts.get_settings(host).tracks_flows) {
             let now_ns = self.arrivals.now_ns;
-            self.get_host_mut(hosts[usize::from(!is_outbound)]).flows.record_packet(packet, is_outbound, now_ns);
+            self.hosts.get_host_mut(hosts[usize::from(!is_outbound)]).flows.record_packet(packet, is_outbound, now_ns);
         }
     }
 }

@@ -34,7 +34,7 @@ impl Network {
         let is_ipv4 = self.addresses.is_ipv4(header.source_address);
         let hop_limit = match header.protocol {
             Protocol::Udp => self.udp.find_hop_limit(is_ipv4),
-            Protocol::Tcp => self.find_tcp_hop_limit(header.get_route(), is_ipv4),
+            Protocol::Tcp => self.tcp.find_hop_limit(&self.hosts, header.get_route(), is_ipv4),
             Protocol::Icmp => None,
         };
         hop_limit.map_or(u8::MAX, |value| value as u8)

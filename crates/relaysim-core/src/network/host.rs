@@ -8,17 +8,20 @@ use super::bandwidth::Bandwidth;
 use super::descriptor_limit::DescriptorUsage;
 use super::faults::ActiveFault;
 use super::flow::FlowTable;
+use super::host_pattern::PatternCache;
 use super::incarnations::IncarnationHistory;
-use super::interface::PathKind;
+use super::interface::{Interface, PathKind};
 use super::port_search::PortSearch;
 use super::queues::HostQueues;
 use super::resolver::NameCache;
 use super::tcp::HostTcp;
 use super::udp::HostUdp;
 use crate::executor::WaiterList;
+use crate::hooks::Hooks;
 use crate::rng::Rng;
 use relaysim_model::{AddressId, HostId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 /// What the set-up function and the faults have done to a host. Every shard has an equal copy, so senders may read it.
@@ -79,15 +82,33 @@ pub(super) struct Host {
     pub(super) unassigned_destinations: FxHashSet<IpAddr>,
 }
 
-impl Network {
+/// Each host's name, interface, ports and queues, and the indices of its sockets.
+pub(crate) struct HostTable {
+    /// Both by host. A packet between plain hosts reads only their interfaces.
+    pub(super) interfaces: Vec<Interface>,
+    pub(super) states: Vec<Host>,
+    /// By normalized name.
+    pub(super) ids: FxHashMap<String, HostId>,
+    /// A copy of `ids`, for patterns with a literal prefix.
+    pub(super) sorted_ids: BTreeMap<String, HostId>,
+    pub(super) pattern_cache: PatternCache,
+    pub(super) hooks: Hooks,
+}
+
+impl HostTable {
+    pub(super) fn new(hooks: Hooks) -> Self {
+        let (interfaces, states, ids, sorted_ids, pattern_cache) = Default::default();
+        Self { interfaces, states, ids, sorted_ids, pattern_cache, hooks }
+    }
+
     #[inline(always)]
     pub(super) fn get_host(&self, host: HostId) -> &Host {
-        &self.hosts[host.0 as usize]
+        &self.states[host.0 as usize]
     }
 
     #[inline(always)]
     pub(super) fn get_host_mut(&mut self, host: HostId) -> &mut Host {
-        &mut self.hosts[host.0 as usize]
+        &mut self.states[host.0 as usize]
     }
 
     #[inline(always)]
@@ -97,7 +118,7 @@ impl Network {
 
     /// Changes the settings of `host`, and their summary in its interface.
     pub(super) fn update_settings<T>(&mut self, host: HostId, update: impl FnOnce(&mut HostSettings) -> T) -> T {
-        let settings = &mut self.hosts[host.0 as usize].settings;
+        let settings = &mut self.states[host.0 as usize].settings;
         let output = update(settings);
         let interface = &mut self.interfaces[host.0 as usize];
         interface.path_kind = match interface.gateway {
@@ -108,10 +129,12 @@ impl Network {
         interface.fails_sends = settings.faults.iter().any(ActiveFault::fails_sends);
         output
     }
+}
 
+impl Network {
     /// Returns the bytes in the send and receive buffers of the sockets of `host`. It does not allocate.
     pub(crate) fn get_socket_buffer_size(&self, host: HostId) -> usize {
-        let Host { udp, tcp, .. } = self.get_host(host);
+        let Host { udp, tcp, .. } = self.hosts.get_host(host);
         self.udp.get_buffered_size(udp) + self.tcp.get_buffered_size(tcp)
     }
 }

@@ -53,7 +53,7 @@ impl Network {
         let gateway = self.nat.list_gateways().iter().find(|gateway| gateway.routes_by_bound_ports())?;
         Some(format!(
             "`preserve_ports` on the gateway that {} shares with other hosts",
-            self.get_host(gateway.hosts[0]).name
+            self.hosts.get_host(gateway.hosts[0]).name
         ))
     }
 
@@ -67,7 +67,7 @@ impl Network {
             let group_count = group_numbers.len() as u32;
             *group_numbers.entry(sets.find_representative(host)).or_insert(group_count)
         };
-        self.list_hosts().map(get_group_number).collect()
+        self.hosts.list_hosts().map(get_group_number).collect()
     }
 
     /// Returns a spanning forest of the groups of [`Self::group_hosts`].
@@ -79,7 +79,7 @@ impl Network {
         use CouplingCause::{Gateway, Link, LinkFault, Service};
         // A packet can leave a bandwidth queue just after the previous tick, so a latency counts in whole ticks.
         let is_short = |latency_ns: u64| latency_ns / timeline.clock.resolution_ns < lookahead;
-        let all_hosts = Vec::from_iter(self.list_hosts());
+        let all_hosts = Vec::from_iter(self.hosts.list_hosts());
         let mut sets = DisjointSets { parents: all_hosts.iter().map(|host| host.0).collect(), couplings: Vec::new() };
         let mut min_fault_latency_ns = u64::MAX;
         for fault in faults {
@@ -88,7 +88,8 @@ impl Network {
                 && is_short(latency_ns)
             {
                 min_fault_latency_ns = min_fault_latency_ns.min(latency_ns);
-                let hosts = [&fault.host, peer].map(|pattern| self.match_shared_hosts(pattern).unwrap_or_default());
+                let hosts =
+                    [&fault.host, peer].map(|pattern| self.hosts.match_shared_hosts(pattern).unwrap_or_default());
                 sets.join_hosts(LinkFault, hosts.iter().flat_map(|hosts| hosts.iter()));
             }
         }
@@ -102,7 +103,9 @@ impl Network {
         }
 
         let mut classes = BTreeMap::<_, Vec<HostId>>::new();
-        all_hosts.iter().for_each(|&host| classes.entry(self.get_interface(host).link_class).or_default().push(host));
+        all_hosts
+            .iter()
+            .for_each(|&host| classes.entry(self.hosts.get_interface(host).link_class).or_default().push(host));
         // Whether all hosts of each class are known to be in one set.
         let mut classes = Vec::from_iter(classes.into_values().map(|hosts| (hosts.len() == 1, hosts)));
         for source_index in 0..classes.len() {

@@ -4,6 +4,7 @@
 //! incarnation that its destination had at its `send_moment`. If one ended at that moment, the packet counts as earlier.
 
 use super::Network;
+use super::host::HostTable;
 use super::moment::Moment;
 use super::packet::{Packet, PacketHeader, PacketMode};
 use crate::executor::{Executor, Incarnation, IncarnationId};
@@ -46,32 +47,7 @@ pub(crate) struct StaleDeliveryLog {
     latest: VecDeque<StaleDelivery>,
 }
 
-impl Network {
-    /// Follows the start of `incarnation`.
-    pub(crate) fn attach_process(
-        &mut self,
-        timeline: &mut Timeline,
-        executor: &mut Executor,
-        incarnation: IncarnationId,
-    ) {
-        let &Incarnation { host, number, .. } = executor.get_incarnation(incarnation);
-        let interface = self.get_interface_mut(host);
-        (interface.incarnation_count, interface.is_running) = (number, true);
-        self.get_host_mut(host).incarnations.start_moment = self.arrivals.moment;
-        self.update_service_membership(timeline, executor, host, true);
-    }
-
-    /// Closes the sockets of the process of `host`, which has ended.
-    pub(crate) fn detach_process(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
-        let (moment, interface) = (self.arrivals.moment, self.get_interface_mut(host));
-        (interface.exit_moment, interface.is_running) = (moment, false);
-        let history = &mut self.get_host_mut(host).incarnations;
-        history.lifetimes.push(history.start_moment..=moment);
-        self.close_udp_sockets(executor, host);
-        self.close_tcp_sockets(timeline, executor, host);
-        self.update_service_membership(timeline, executor, host, false);
-    }
-
+impl HostTable {
     /// False if [`Self::find_dead_addressee`] is certain to return `None`.
     #[inline(always)]
     pub(super) fn can_be_stale(&self, header: &PacketHeader) -> bool {
@@ -97,30 +73,25 @@ impl Network {
     pub(super) fn is_stale(&self, header: &PacketHeader) -> bool {
         self.find_dead_addressee(header).is_some()
     }
+}
 
-    /// As `dispatch_packet`, for a packet that can be stale.
-    #[inline]
-    pub(super) fn dispatch_any_packet(&mut self, timeline: &mut Timeline, executor: &mut Executor, packet: Packet) {
-        let stale_packet = self.find_dead_addressee(&packet).map(|number| (number, *packet));
-        let previous_delivery_count = timeline.counters.delivery_count;
-        self.dispatch_packet(timeline, executor, packet);
-        if let Some((number, header)) = stale_packet
-            && timeline.counters.delivery_count != previous_delivery_count
-        {
-            self.record_stale_delivery(timeline, header, number);
-        }
-    }
-
+impl StaleDeliveryLog {
     #[cold]
-    fn record_stale_delivery(&mut self, timeline: &mut Timeline, header: PacketHeader, addressee_number: u32) {
+    fn record_stale_delivery(
+        &mut self,
+        hosts: &HostTable,
+        timeline: &mut Timeline,
+        header: PacketHeader,
+        addressee_number: u32,
+    ) {
         let event = EventKind::StaleDelivery { send_index: header.get_send_index(), incarnation: addressee_number };
         timeline.record_event(header.destination_host, event, &[]);
-        let receiver_number = self.get_interface(header.destination_host).get_live_incarnation();
+        let receiver_number = hosts.get_interface(header.destination_host).get_live_incarnation();
         // During a downtime, only the kernel of the host receives a TCP segment.
         if receiver_number == 0 {
             return;
         }
-        let log = &mut self.stale_deliveries;
+        let log = self;
         if log.latest.len() == MAX_LISTED_COUNT {
             log.latest.pop_front();
         }
@@ -134,8 +105,8 @@ impl Network {
     }
 
     /// Returns the lines of a failure report that list the latest stale deliveries.
-    pub(crate) fn describe_stale_deliveries(&self) -> impl Iterator<Item = String> {
-        let log = &self.stale_deliveries;
+    pub(crate) fn describe_stale_deliveries(&self, hosts: &HostTable) -> impl Iterator<Item = String> {
+        let log = self;
         let omitted_count = log.total_count - log.latest.len();
         let omission = (omitted_count > 0).then(|| {
             format!("{omitted_count} earlier packet(s) crossed a restart; see the stale_delivery events of the trace")
@@ -145,14 +116,54 @@ impl Network {
                 "{:?}: {} incarnation {receiver_number} received a packet sent to incarnation {addressee_number} \
                  ({} from {} to port {}, {} bytes, event {})",
                 Duration::from_nanos(*time_ns),
-                self.get_host(header.destination_host).name,
+                hosts.get_host(header.destination_host).name,
                 header.protocol,
-                self.get_host(header.source_host).name,
+                hosts.get_host(header.source_host).name,
                 header.destination_port,
                 header.length,
                 header.get_send_index(),
             )
         };
         omission.into_iter().chain(log.latest.iter().map(describe))
+    }
+}
+
+impl Network {
+    /// Follows the start of `incarnation`.
+    pub(crate) fn attach_process(
+        &mut self,
+        timeline: &mut Timeline,
+        executor: &mut Executor,
+        incarnation: IncarnationId,
+    ) {
+        let &Incarnation { host, number, .. } = executor.get_incarnation(incarnation);
+        let interface = self.hosts.get_interface_mut(host);
+        (interface.incarnation_count, interface.is_running) = (number, true);
+        self.hosts.get_host_mut(host).incarnations.start_moment = self.arrivals.moment;
+        self.update_service_membership(timeline, executor, host, true);
+    }
+
+    /// Closes the sockets of the process of `host`, which has ended.
+    pub(crate) fn detach_process(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
+        let (moment, interface) = (self.arrivals.moment, self.hosts.get_interface_mut(host));
+        (interface.exit_moment, interface.is_running) = (moment, false);
+        let history = &mut self.hosts.get_host_mut(host).incarnations;
+        history.lifetimes.push(history.start_moment..=moment);
+        self.udp.close_sockets(&mut self.hosts, executor, host);
+        self.close_tcp_sockets(timeline, executor, host);
+        self.update_service_membership(timeline, executor, host, false);
+    }
+
+    /// As `dispatch_packet`, for a packet that can be stale.
+    #[inline]
+    pub(super) fn dispatch_any_packet(&mut self, timeline: &mut Timeline, executor: &mut Executor, packet: Packet) {
+        let stale_packet = self.hosts.find_dead_addressee(&packet).map(|number| (number, *packet));
+        let previous_delivery_count = timeline.counters.delivery_count;
+        self.dispatch_packet(timeline, executor, packet);
+        if let Some((number, header)) = stale_packet
+            && timeline.counters.delivery_count != previous_delivery_count
+        {
+            self.stale_deliveries.record_stale_delivery(&self.hosts, timeline, header, number);
+        }
     }
 }

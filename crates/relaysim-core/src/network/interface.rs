@@ -2,7 +2,7 @@
 
 use super::Network;
 use super::address::get_subnet_ips;
-use super::host::Host;
+use super::host::{Host, HostTable};
 use super::link_table::RecentPeer;
 use super::moment::Moment;
 use super::nat::{GatewayId, MappingId};
@@ -71,7 +71,7 @@ impl Interface {
     }
 }
 
-impl Network {
+impl HostTable {
     #[inline(always)]
     pub(super) fn get_interface(&self, host: HostId) -> &Interface {
         &self.interfaces[host.0 as usize]
@@ -85,18 +85,19 @@ impl Network {
     pub(super) fn list_hosts(&self) -> impl Iterator<Item = HostId> + use<> {
         (0..self.interfaces.len() as u32).map(HostId)
     }
+}
 
+impl Network {
     /// Adds the host with the next identifier, or returns why `name` is invalid.
     pub(crate) fn add_interface(&mut self, timeline: &mut Timeline, name: &str) -> Result<HostId, String> {
-        let host = HostId(self.interfaces.len() as u32);
-        self.resolver.add_host(name, host)?;
-        self.pattern_cache.clear();
+        let host = HostId(self.hosts.interfaces.len() as u32);
+        self.hosts.add_name(name, host)?;
         timeline.record_event(host, EventKind::HostDefined {}, name.as_bytes());
         let reserved_index = self.resolver.take_reservation(name);
         let subnet_index = reserved_index.unwrap_or_else(|| self.addresses.reserve_subnet_index());
         let [ipv4, ipv6] = get_subnet_ips(subnet_index).map(|ip| self.addresses.define_address(timeline, ip, host));
-        self.hosts.push(Host { name: name.into(), ..Host::default() });
-        self.interfaces.push(Interface {
+        self.hosts.states.push(Host { name: name.into(), ..Host::default() });
+        self.hosts.interfaces.push(Interface {
             link_key: Rng::from_name(self.seed, &format!("link/{name}")).next_u64(),
             link_class: HostClass::default(),
             recent_peer: Cell::new(RecentPeer::NONE),

@@ -94,20 +94,20 @@ impl Network {
         if predicts_tasks {
             for packet in packets.clone() {
                 executor.prefetcher.prefetch_flow(packet.flow);
-                prefetch_lines(self.interfaces.as_ptr().wrapping_add(packet.destination_host.0 as usize), 1);
+                prefetch_lines(self.hosts.interfaces.as_ptr().wrapping_add(packet.destination_host.0 as usize), 1);
             }
         }
-        if self.interfaces.len() >= MIN_PREFETCHED_HOST_COUNT {
+        if self.hosts.interfaces.len() >= MIN_PREFETCHED_HOST_COUNT {
             for packet in packets.clone() {
                 self.addresses.prefetch_entry(packet.source_address);
                 self.addresses.prefetch_entry(packet.destination_address);
-                prefetch_lines(self.interfaces.as_ptr().wrapping_add(packet.destination_host.0 as usize), 1);
+                prefetch_lines(self.hosts.interfaces.as_ptr().wrapping_add(packet.destination_host.0 as usize), 1);
             }
         }
         self.prefetch_udp_sockets(executor, packets.clone());
         if predicts_tasks {
             executor.predict_woken_tasks(packets.map(|packet| {
-                let interface = self.get_interface(packet.destination_host);
+                let interface = self.hosts.get_interface(packet.destination_host);
                 self.udp.prefetch_primary_socket(interface);
                 self.nat.prefetch_mapping(interface.recent_mapping);
                 packet.flow

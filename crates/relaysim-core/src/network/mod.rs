@@ -90,11 +90,7 @@ pub(crate) struct Network {
     seed: u64,
     /// 0 until a branch starts.
     branch_key: u64,
-    hooks: Hooks,
-    /// Both by host.
-    interfaces: Vec<interface::Interface>,
-    hosts: Vec<host::Host>,
-    pattern_cache: host_pattern::PatternCache,
+    pub(crate) hosts: host::HostTable,
     pub(crate) addresses: address::AddressTable,
     pub(crate) resolver: resolver::Resolver,
 
@@ -130,10 +126,7 @@ impl Network {
         Self {
             seed,
             branch_key: 0,
-            hooks,
-            interfaces: Vec::new(),
-            hosts: Vec::new(),
-            pattern_cache: Default::default(),
+            hosts: host::HostTable::new(hooks),
             addresses: Default::default(),
             resolver: Default::default(),
             links: link_table::LinkTable::new(seed),
@@ -160,7 +153,7 @@ impl Network {
     }
 
     pub(crate) fn collect_waits(&self, waits: &mut crate::executor::TaskWaits) {
-        for host in &self.hosts {
+        for host in &self.hosts.states {
             self.udp.collect_waits(&host.udp, waits);
             self.tcp.collect_waits(&host.tcp, &self.addresses, waits);
             waits.add_waiters(&host.address_watchers, || "an address change".into());
@@ -172,7 +165,7 @@ impl Network {
     pub(crate) fn apply_branch_key(&mut self, branch_key: u64) {
         self.branch_key = branch_key;
         self.arrivals.apply_branch_key(branch_key);
-        let lookup_streams = self.hosts.iter_mut().filter_map(|host| host.lookup_rng.as_mut());
+        let lookup_streams = self.hosts.states.iter_mut().filter_map(|host| host.lookup_rng.as_mut());
         let streams = self.nat.list_streams().chain(lookup_streams).chain(self.tcp.list_streams());
         streams.chain([&mut self.packet_streams.packet_rng]).for_each(|rng| rng.apply_branch_key(branch_key));
     }
@@ -207,7 +200,9 @@ impl Network {
         }
         match self.pending_events.remove(index as usize) {
             NetworkEvent::NameResponse(query, response) => self.send_name_response(timeline, &query, &response),
-            NetworkEvent::RecordChange(name, time_ns) => self.trace_record_change(timeline, executor, &name, time_ns),
+            NetworkEvent::RecordChange(name, time_ns) => {
+                self.resolver.trace_record_change(timeline, executor, &name, time_ns)
+            }
         }
     }
 }

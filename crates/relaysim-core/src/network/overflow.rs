@@ -89,7 +89,8 @@ impl Network {
         if !has_fitted {
             for (socket, packets) in std::mem::take(&mut self.overflow.packets) {
                 let reason = if socket.is_tcp { DropReason::BacklogFull } else { DropReason::ReceiveBufferFull };
-                let udp_socket = self.get_host(socket.host).udp.find_socket(socket.index).filter(|_| !socket.is_tcp);
+                let udp_socket =
+                    self.hosts.get_host(socket.host).udp.find_socket(socket.index).filter(|_| !socket.is_tcp);
                 for packet in &packets {
                     udp_socket.inspect(|&socket| self.udp.record_overflow(socket));
                     record_drop(timeline, packet, reason);
@@ -100,7 +101,7 @@ impl Network {
     }
 
     fn is_socket_full(&self, socket: SocketSlot) -> bool {
-        let host = self.get_host(socket.host);
+        let host = self.hosts.get_host(socket.host);
         if socket.is_tcp {
             host.tcp.find_socket(socket.index).is_some_and(|id| self.tcp.is_accept_queue_full(id))
         } else {
@@ -116,7 +117,7 @@ impl Network {
         socket: SocketSlot,
         packet: Packet,
     ) {
-        if self.is_stale(&packet) && !self.stale_deliveries.is_enabled {
+        if self.hosts.is_stale(&packet) && !self.stale_deliveries.is_enabled {
             record_drop(timeline, &packet, DropReason::StaleIncarnation);
         } else if packet.is_group() {
             self.redeliver_group_datagram(timeline, executor, socket.index, packet);

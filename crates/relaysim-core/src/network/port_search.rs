@@ -3,8 +3,8 @@
 //! Its result is the first free port from a random one. A host with few free ports remembers which ones each kind of
 //! request has found in use, so that a search reads a bitmap instead of the port tables.
 
-use super::Network;
 use super::binding::LocalAddress;
+use super::host::HostTable;
 use crate::executor::{Executor, IncarnationId};
 use relaysim_model::{AddressId, Endpoint};
 use std::ops::Range;
@@ -83,7 +83,7 @@ impl PortSearch {
     }
 }
 
-impl Network {
+impl HostTable {
     /// Returns `requested_port` if it is free. For port 0, returns a free ephemeral port, drawn for `owner`.
     pub(super) fn choose_port(
         &mut self,
@@ -91,7 +91,7 @@ impl Network {
         owner: IncarnationId,
         request: PortRequest,
         requested_port: u16,
-        is_free: impl Fn(&Self, u16) -> bool,
+        is_free: impl Fn(&HostTable, u16) -> bool,
     ) -> Option<u16> {
         if requested_port != 0 {
             return is_free(self, requested_port).then_some(requested_port);

@@ -5,6 +5,7 @@
 
 use super::Network;
 use super::bandwidth::{Bandwidth, BandwidthQueue};
+use super::host::HostTable;
 use super::packet::Packet;
 use super::sweep::sweep_if_full;
 use super::transit::record_drop;
@@ -144,15 +145,21 @@ impl QueueTable {
         // An outdated event would postpone the detection of a deadlock.
         queue.event.take().inspect(|&event| timeline.events.cancel(event));
     }
+
+    /// Returns the `Egress` or the `Ingress` queue of `host`. A new one gets `limit`.
+    pub(super) fn get_host_queue(
+        &mut self,
+        hosts: &mut HostTable,
+        host: HostId,
+        kind: QueueKind,
+        limit: Bandwidth,
+    ) -> QueueId {
+        let create_queue = || add_queue(&mut self.queues, kind, limit);
+        *hosts.states[host.0 as usize].queues.0[kind as usize].get_or_insert_with(create_queue)
+    }
 }
 
 impl Network {
-    /// Returns the `Egress` or the `Ingress` queue of `host`. A new one gets `limit`.
-    pub(super) fn get_host_queue(&mut self, host: HostId, kind: QueueKind, limit: Bandwidth) -> QueueId {
-        let create_queue = || add_queue(&mut self.queues.queues, kind, limit);
-        *self.hosts[host.0 as usize].queues.0[kind as usize].get_or_insert_with(create_queue)
-    }
-
     /// Adds `packet` to a queue at its `scheduled_ns`, or drops it. Returns whether it was added, in which case the caller
     /// must call `schedule_departure`, or `pop_departure` until that returns `None`.
     #[inline]
@@ -195,7 +202,7 @@ impl Network {
         // The next link then reuses a queue that is in the cache. Only a packet from an egress queue could still reach
         // this link before the current time, and find it busy.
         if let Queue { link: Some(key), event: None, .. } = *self.queues.get_queue(id)
-            && !self.get_interface(key.source).is_extended()
+            && !self.hosts.get_interface(key.source).is_extended()
         {
             self.queues.link_queues.remove(&key);
             self.queues.free_link_queues.push(id);
@@ -222,8 +229,8 @@ impl Network {
         packets.sort_by_key(|packet| packet.scheduled_ns);
         for packet in packets.drain(..) {
             let (host, size) = (packet.destination_host, packet.get_wire_size(&self.addresses));
-            let limit = self.find_host_bandwidth(host).expect("the host has a limit");
-            let id = self.get_host_queue(host, QueueKind::Ingress, limit);
+            let limit = self.hosts.find_host_bandwidth(host).expect("the host has a limit");
+            let id = self.queues.get_host_queue(&mut self.hosts, host, QueueKind::Ingress, limit);
             if self.enqueue_packet(timeline, id, packet.into(), size) {
                 self.forward_departures(timeline, executor, id);
             }
@@ -251,8 +258,8 @@ impl Network {
             self.update_link_queue(timeline, executor, key);
         }
         for host in std::mem::take(&mut self.queues.outdated_hosts) {
-            for id in self.get_host(host).queues.0.into_iter().flatten() {
-                self.queues.set_limit(timeline, id, self.find_host_bandwidth(host));
+            for id in self.hosts.get_host(host).queues.0.into_iter().flatten() {
+                self.queues.set_limit(timeline, id, self.hosts.find_host_bandwidth(host));
                 self.forward_departures(timeline, executor, id);
             }
         }
@@ -263,11 +270,11 @@ impl Network {
         let Some(&id) = self.queues.link_queues.get(&key) else { return };
         match key.fault_index {
             None => {
-                let limit = self.find_link_bandwidth(key.source, key.destination);
+                let limit = self.links.find_link_bandwidth(&self.hosts, key.source, key.destination);
                 self.queues.set_limit(timeline, id, limit);
                 self.forward_departures(timeline, executor, id);
             }
-            Some(index) if [key.source, key.destination].iter().any(|&host| self.has_fault(host, index)) => {}
+            Some(index) if [key.source, key.destination].iter().any(|&host| self.hosts.has_fault(host, index)) => {}
             // The packets of a fault that has ended join the other traffic of their link.
             Some(_) => {
                 self.queues.set_limit(timeline, id, None);
@@ -280,7 +287,7 @@ impl Network {
 
     /// Drops the packets in the queues of `host`, whose interface has gone down.
     pub(crate) fn discard_host_queues(&mut self, timeline: &mut Timeline, executor: &mut Executor, host: HostId) {
-        for id in self.get_host(host).queues.0.into_iter().flatten() {
+        for id in self.hosts.get_host(host).queues.0.into_iter().flatten() {
             self.queues.set_limit(timeline, id, None);
             while let Some(QueuedPacket { packet, socket, .. }) = self.queues.pop_departure(timeline, id) {
                 socket.inspect(|&socket| self.udp.release_send_buffer(executor, socket, &packet));

@@ -1,6 +1,9 @@
 //! Name lookup. Names are case-insensitive, as in DNS. A lookup sends no packet.
 
+use super::address::AddressTable;
 use super::faults::Effect;
+use super::host::HostTable;
+use super::host_pattern::validate_name;
 use super::sweep::sweep_if_full;
 use super::{Network, NetworkEvent};
 use crate::duration::to_nanoseconds;
@@ -16,7 +19,6 @@ use std::panic::Location;
 use std::time::Duration;
 use wildmatch::WildMatch;
 
-const MAX_HOST_COUNT: usize = 1_000_000;
 const SECOND_NS: u64 = 1_000_000_000;
 
 pub(super) struct CachedAnswer {
@@ -31,9 +33,6 @@ pub(super) type NameCache = FxHashMap<String, CachedAnswer>;
 
 #[derive(Default)]
 pub(crate) struct Resolver {
-    hosts: FxHashMap<String, HostId>,
-    /// A copy of `hosts`, for patterns with a literal prefix.
-    pub(super) sorted_hosts: BTreeMap<String, HostId>,
     /// The subnet index of each host whose address the test has read before adding it, and the location of that call.
     reservations: BTreeMap<String, (u32, &'static Location<'static>)>,
     /// The versions of each record, by the virtual time from which they apply.
@@ -47,22 +46,6 @@ pub(crate) struct Resolver {
 }
 
 impl Resolver {
-    pub(crate) fn add_host(&mut self, name: &str, host: HostId) -> Result<(), String> {
-        let key = validate_name(name)?;
-        if self.hosts.len() == MAX_HOST_COUNT {
-            return Err(format!("a run can have at most {MAX_HOST_COUNT} hosts"));
-        }
-        self.sorted_hosts.insert(key.clone(), host);
-        match self.hosts.insert(key, host) {
-            Some(_) => Err(format!("host name {name:?} is already in use")),
-            None => Ok(()),
-        }
-    }
-
-    pub(crate) fn find_host(&self, name: &str) -> Option<HostId> {
-        self.hosts.get(name).or_else(|| self.hosts.get(&normalize_name(name))).copied()
-    }
-
     /// Returns the subnet index that the host `name` will get. The first call for a name calls `reserve_index`.
     pub(super) fn reserve_host(
         &mut self,
@@ -98,15 +81,49 @@ impl Resolver {
         let rule = self.ttl_rules[usize::from(is_negative)].iter().rfind(|(pattern, _)| pattern.matches(key));
         rule.map(|&(_, seconds)| seconds)
     }
-}
 
-/// Returns the normalized form of a name that a test can define.
-fn validate_name(name: &str) -> Result<String, String> {
-    let key = normalize_name(name);
-    if key.is_empty() || key == "localhost" || key.contains(['*', '?']) || key.parse::<IpAddr>().is_ok() {
-        return Err(format!("host name {name:?} is empty, a pattern, an IP address or \"localhost\""));
+    pub(super) fn trace_record_change(
+        &self,
+        timeline: &mut Timeline,
+        executor: &mut Executor,
+        name: &str,
+        time_ns: u64,
+    ) {
+        let addresses = &self.records[name][&time_ns];
+        let event = EventKind::DnsChange { address_count: addresses.len() as u32 };
+        executor.record_lifecycle_event(
+            timeline,
+            HostId::NONE,
+            event,
+            format!("{name} now resolves to {addresses:?}").as_bytes(),
+        );
     }
-    Ok(key)
+
+    fn find_record(&self, timeline: &Timeline, key: &str) -> Option<&Vec<IpAddr>> {
+        let version = self.records.get(key)?.range(..=timeline.clock.now_ns()).next_back();
+        version.map(|(_, addresses)| addresses)
+    }
+
+    fn find_addresses(
+        &self,
+        hosts: &HostTable,
+        addresses: &AddressTable,
+        timeline: &Timeline,
+        key: &str,
+    ) -> Vec<IpAddr> {
+        match (self.find_record(timeline, key), hosts.ids.get(key)) {
+            (Some(addresses), _) => addresses.clone(),
+            (None, Some(&host)) => vec![addresses.get_ip(hosts.get_interface(host).ipv4)],
+            (None, None) => Vec::new(),
+        }
+    }
+
+    /// Returns the TTL in seconds of a record and of a negative answer for `key`, as `host` gets them now, if they are set.
+    pub(super) fn list_ttls(&self, hosts: &HostTable, now_ns: u64, host: HostId, key: &str) -> [Option<u32>; 2] {
+        let cached_answer = hosts.find_cached_answer(now_ns, host, key);
+        let max_seconds = cached_answer.map_or(u64::MAX, |answer| (answer.expiry_ns - now_ns) / SECOND_NS);
+        [false, true].map(|is_negative| Some(max_seconds.min(self.find_ttl(key, is_negative)?.into()) as u32))
+    }
 }
 
 /// Parses an IP address as `getaddrinfo` does: IPv4 has one to four decimal, octal or hexadecimal parts, as in `127.1`.
@@ -131,59 +148,9 @@ pub(crate) fn parse_numeric_host(name: &str) -> Option<IpAddr> {
     Some(octets.into())
 }
 
-impl Network {
+impl HostTable {
     pub(crate) fn has_looked_up_name(&self, host: HostId) -> bool {
         self.get_host(host).lookup_rng.is_some()
-    }
-
-    /// Schedules a trace event for each change of a record after the start of the run.
-    pub(crate) fn schedule_record_changes(&mut self, timeline: &mut Timeline) {
-        let mut changes = Vec::new();
-        for (name, versions) in &self.resolver.records {
-            changes.extend(versions.range(1..).map(|(&time_ns, _)| (time_ns, name.clone())));
-        }
-        changes.sort_unstable();
-        for (time_ns, name) in changes {
-            self.schedule_network_event(timeline, time_ns, NetworkEvent::RecordChange(name.into(), time_ns));
-        }
-    }
-
-    pub(super) fn trace_record_change(
-        &mut self,
-        timeline: &mut Timeline,
-        executor: &mut Executor,
-        name: &str,
-        time_ns: u64,
-    ) {
-        let addresses = &self.resolver.records[name][&time_ns];
-        let event = EventKind::DnsChange { address_count: addresses.len() as u32 };
-        executor.record_lifecycle_event(
-            timeline,
-            HostId::NONE,
-            event,
-            format!("{name} now resolves to {addresses:?}").as_bytes(),
-        );
-    }
-
-    /// Returns a line of `/etc/hosts` for each host whose name has no record.
-    pub(crate) fn format_hosts_file(&self) -> String {
-        let hosts = self.resolver.sorted_hosts.iter().filter(|(name, _)| !self.resolver.records.contains_key(*name));
-        hosts
-            .map(|(name, &host)| format!("{} {name}\n", self.addresses.get_ip(self.get_interface(host).ipv4)))
-            .collect()
-    }
-
-    fn find_record(&self, timeline: &Timeline, key: &str) -> Option<&Vec<IpAddr>> {
-        let version = self.resolver.records.get(key)?.range(..=timeline.clock.now_ns()).next_back();
-        version.map(|(_, addresses)| addresses)
-    }
-
-    fn find_addresses(&self, timeline: &Timeline, key: &str) -> Vec<IpAddr> {
-        match (self.find_record(timeline, key), self.resolver.hosts.get(key)) {
-            (Some(addresses), _) => addresses.clone(),
-            (None, Some(&host)) => vec![self.addresses.get_ip(self.get_interface(host).ipv4)],
-            (None, None) => Vec::new(),
-        }
     }
 
     pub(crate) fn add_name_cache(&mut self, pattern: &str) -> Result<(), String> {
@@ -199,14 +166,29 @@ impl Network {
     }
 
     fn find_cached_answer(&self, now_ns: u64, host: HostId, key: &str) -> Option<&CachedAnswer> {
-        self.hosts.get(host.0 as usize)?.name_cache.as_ref()?.get(key).filter(|answer| answer.expiry_ns > now_ns)
+        self.states.get(host.0 as usize)?.name_cache.as_ref()?.get(key).filter(|answer| answer.expiry_ns > now_ns)
+    }
+}
+
+impl Network {
+    /// Schedules a trace event for each change of a record after the start of the run.
+    pub(crate) fn schedule_record_changes(&mut self, timeline: &mut Timeline) {
+        let mut changes = Vec::new();
+        for (name, versions) in &self.resolver.records {
+            changes.extend(versions.range(1..).map(|(&time_ns, _)| (time_ns, name.clone())));
+        }
+        changes.sort_unstable();
+        for (time_ns, name) in changes {
+            self.schedule_network_event(timeline, time_ns, NetworkEvent::RecordChange(name.into(), time_ns));
+        }
     }
 
-    /// Returns the TTL in seconds of a record and of a negative answer for `key`, as `host` gets them now, if they are set.
-    pub(super) fn list_ttls(&self, now_ns: u64, host: HostId, key: &str) -> [Option<u32>; 2] {
-        let cached_answer = self.find_cached_answer(now_ns, host, key);
-        let max_seconds = cached_answer.map_or(u64::MAX, |answer| (answer.expiry_ns - now_ns) / SECOND_NS);
-        [false, true].map(|is_negative| Some(max_seconds.min(self.resolver.find_ttl(key, is_negative)?.into()) as u32))
+    /// Returns a line of `/etc/hosts` for each host whose name has no record.
+    pub(crate) fn format_hosts_file(&self) -> String {
+        let hosts = self.hosts.sorted_ids.iter().filter(|(name, _)| !self.resolver.records.contains_key(*name));
+        hosts
+            .map(|(name, &host)| format!("{} {name}\n", self.addresses.get_ip(self.hosts.get_interface(host).ipv4)))
+            .collect()
     }
 
     /// Returns the nanoseconds that a lookup by `host` takes, and its answer unless the server fails.
@@ -217,11 +199,12 @@ impl Network {
         key: &str,
     ) -> (u64, Option<Vec<IpAddr>>) {
         let now_ns = timeline.clock.now_ns();
-        let (delay_ns, answer) = match self.find_cached_answer(now_ns, host, key) {
+        let (delay_ns, answer) = match self.hosts.find_cached_answer(now_ns, host, key) {
             Some(answer) => (answer.arrival_ns.saturating_sub(now_ns), Some(answer.addresses.clone())),
             None => {
                 let (delay_ns, answer) = self.query_server(timeline, host, key);
-                if let Some(cache) = self.hosts.get_mut(host.0 as usize).and_then(|host| host.name_cache.as_mut())
+                if let Some(cache) =
+                    self.hosts.states.get_mut(host.0 as usize).and_then(|host| host.name_cache.as_mut())
                     && let Some(addresses) = &answer
                     && let Some(seconds @ 1..) = self.resolver.find_ttl(key, addresses.is_empty())
                 {
@@ -241,7 +224,7 @@ impl Network {
     /// As [`Self::start_lookup`], without the cache and the trace event.
     fn query_server(&mut self, timeline: &Timeline, host: HostId, key: &str) -> (u64, Option<Vec<IpAddr>>) {
         let resolver = &mut self.resolver;
-        let (host_name, stream) = match self.hosts.get_mut(host.0 as usize) {
+        let (host_name, stream) = match self.hosts.states.get_mut(host.0 as usize) {
             Some(host) => (&*host.name, &mut host.lookup_rng),
             None => ("", &mut resolver.set_up_rng),
         };
@@ -249,17 +232,21 @@ impl Network {
             stream.get_or_insert_with(|| Rng::from_name(self.seed ^ self.branch_key, &format!("dns/{host_name}")));
         let mut delay = resolver.delay_range.clone().map_or(Duration::ZERO, |range| rng.draw_duration(range));
         let mut is_failure = rng.draw_bool(resolver.failure_probability);
-        for effect in self.list_host_effects(host) {
+        for effect in self.hosts.list_host_effects(host) {
             match effect {
                 Effect::DnsFailure => is_failure = true,
                 // A host's name is like an entry of the hosts file. Any other name needs the name server.
                 Effect::Drop(_) | Effect::NoAddress => {
-                    is_failure |= self.find_record(timeline, key).is_some() || !self.resolver.hosts.contains_key(key);
+                    is_failure |=
+                        self.resolver.find_record(timeline, key).is_some() || !self.hosts.ids.contains_key(key);
                 }
                 Effect::DnsDelay(added_delay) => delay = delay.saturating_add(*added_delay),
                 _ => {}
             }
         }
-        (to_nanoseconds(delay), (!is_failure).then(|| self.find_addresses(timeline, key)))
+        (
+            to_nanoseconds(delay),
+            (!is_failure).then(|| self.resolver.find_addresses(&self.hosts, &self.addresses, timeline, key)),
+        )
     }
 }

@@ -3,6 +3,7 @@
 use super::Network;
 use super::address::AddressTable;
 use super::announcements::Announcement;
+use super::host::HostTable;
 use super::moment::Moment;
 use super::packet::PacketHeader;
 use crate::executor::Executor;
@@ -147,45 +148,11 @@ impl ServiceTable {
     pub(super) fn is_translated(&self, address: AddressId) -> bool {
         self.services.get(&address).is_some_and(|service| service.routing == Routing::Translated)
     }
-}
-
-impl Network {
-    pub(crate) fn is_service_member(&self, host: HostId) -> bool {
-        !self.get_settings(host).services.is_empty()
-    }
-
-    /// Moves the service addresses of `host`, whose incarnation has started or ended.
-    pub(super) fn update_service_membership(
-        &mut self,
-        timeline: &mut Timeline,
-        executor: &mut Executor,
-        host: HostId,
-        is_running: bool,
-    ) {
-        for address in self.get_settings(host).services.clone() {
-            for (host, event) in self.services.set_running(address, host, is_running) {
-                self.report_address_change(timeline, executor, host, event);
-            }
-        }
-        if self.is_service_member(host)
-            && let Some(tick_count) = self.services.get_announcement_delay(&timeline.clock)
-        {
-            self.announce_change(
-                tick_count,
-                Announcement::Membership { host, is_running, moment: self.arrivals.moment },
-            );
-        }
-    }
-
-    /// Tells the senders at once that a fault ends or starts the process of `host`. Every shard must call it.
-    pub(crate) fn apply_outage(&mut self, host: HostId, is_running: bool) {
-        self.route_services(host, is_running, self.arrivals.moment);
-    }
 
     /// Lets the services of `host` select it or not, unless they know of a change after `moment`.
-    pub(super) fn route_services(&mut self, host: HostId, is_running: bool, moment: Moment) {
-        let ServiceTable { services, change_moments, .. } = &mut self.services;
-        for address in &self.hosts[host.0 as usize].settings.services {
+    pub(super) fn route_services(&mut self, hosts: &HostTable, host: HostId, is_running: bool, moment: Moment) {
+        let ServiceTable { services, change_moments, .. } = self;
+        for address in &hosts.states[host.0 as usize].settings.services {
             let (service, latest_moment) =
                 (services.get_mut(address).expect("the host is a member"), change_moments.entry(host).or_default());
             if moment < *latest_moment || service.is_one_to_one_nat() {
@@ -198,5 +165,41 @@ impl Network {
                 _ => {}
             }
         }
+    }
+}
+
+impl HostTable {
+    pub(crate) fn is_service_member(&self, host: HostId) -> bool {
+        !self.get_settings(host).services.is_empty()
+    }
+}
+
+impl Network {
+    /// Moves the service addresses of `host`, whose incarnation has started or ended.
+    pub(super) fn update_service_membership(
+        &mut self,
+        timeline: &mut Timeline,
+        executor: &mut Executor,
+        host: HostId,
+        is_running: bool,
+    ) {
+        for address in self.hosts.get_settings(host).services.clone() {
+            for (host, event) in self.services.set_running(address, host, is_running) {
+                self.hosts.report_address_change(timeline, executor, host, event);
+            }
+        }
+        if self.hosts.is_service_member(host)
+            && let Some(tick_count) = self.services.get_announcement_delay(&timeline.clock)
+        {
+            self.announce_change(
+                tick_count,
+                Announcement::Membership { host, is_running, moment: self.arrivals.moment },
+            );
+        }
+    }
+
+    /// Tells the senders at once that a fault ends or starts the process of `host`. Every shard must call it.
+    pub(crate) fn apply_outage(&mut self, host: HostId, is_running: bool) {
+        self.services.route_services(&self.hosts, host, is_running, self.arrivals.moment);
     }
 }

@@ -4,6 +4,7 @@ use super::Network;
 use super::address::get_subnet_ips;
 use super::bandwidth::Bandwidth;
 use super::filter::FilterFunction;
+use super::host::HostTable;
 use super::link::{LinkModel, list_bandwidth_resolution_limits};
 use super::link_trace::Trace;
 use super::nat::{GatewayId, Nat};
@@ -22,19 +23,7 @@ pub(super) fn refine_resolution(clock: &mut Clock, limits_ns: impl IntoIterator<
     }
 }
 
-impl Network {
-    fn intern_patterns<T>(
-        &mut self,
-        [sources, destinations]: &[String; 2],
-        get_rules: fn(&mut Network) -> &mut PathRules<T>,
-    ) -> Result<[PatternId; 2], String> {
-        let mut intern_pattern = |pattern| match get_rules(self).find_pattern(pattern) {
-            Some(pattern_id) => Ok(pattern_id),
-            None => self.match_shared_hosts(pattern).map(|hosts| get_rules(self).add_pattern(pattern, hosts)),
-        };
-        Ok([intern_pattern(sources)?, intern_pattern(destinations)?])
-    }
-
+impl HostTable {
     fn check_service_member(&self, host: HostId) -> Result<(), String> {
         if self.is_behind_nat(host) && !self.get_settings(host).services.is_empty() {
             return Err(format!(
@@ -46,57 +35,12 @@ impl Network {
     }
 
     pub(crate) fn find_added_host(&self, name: &str) -> Result<HostId, String> {
-        self.resolver.find_host(name).ok_or_else(|| format!("no host named {name:?} has been added"))
-    }
-
-    /// Returns the primary addresses of the host `name`. If it has not been added, `location` has reserved them.
-    pub(crate) fn reserve_initial_ips(
-        &mut self,
-        name: &str,
-        location: &'static Location<'static>,
-    ) -> Result<[IpAddr; 2], String> {
-        let Some(host) = self.resolver.find_host(name) else {
-            return self
-                .resolver
-                .reserve_host(name, location, || self.addresses.reserve_subnet_index())
-                .map(get_subnet_ips);
-        };
-        let interface = self.get_interface(host);
-        Ok([interface.ipv4, interface.ipv6].map(|address| self.addresses.get_ip(address)))
-    }
-
-    pub(crate) fn add_host_address(&mut self, timeline: &mut Timeline, name: &str, ip: IpAddr) -> Result<(), String> {
-        let host = self.find_added_host(name)?;
-        self.addresses.add_host_address(timeline, ip, host).map(drop)
-    }
-
-    /// Returns the `link_index` for [`Self::assign_link`]. Of the links that match a path, the last defined applies.
-    pub(crate) fn define_link(&mut self, link: Link) -> Result<u32, String> {
-        self.links.check_link(&link).map(|()| self.links.define_link(link))
-    }
-
-    pub(crate) fn add_link_trace(&mut self, trace: Trace) -> LinkTrace {
-        self.links.traces.push(trace);
-        LinkTrace::new(self.links.traces.len() as u32 - 1, trace.get_mean_rate())
+        self.find_host(name).ok_or_else(|| format!("no host named {name:?} has been added"))
     }
 
     pub(crate) fn set_buffer_size_limits(&mut self, pattern: &str, limits: [u32; 2]) -> Result<(), String> {
         for host in self.match_hosts(pattern)? {
             self.get_host_mut(host).buffer_size_limits = Some(limits);
-        }
-        Ok(())
-    }
-
-    pub(crate) fn assign_link(
-        &mut self,
-        patterns: &[String; 2],
-        link_index: u32,
-        is_one_way: bool,
-    ) -> Result<(), String> {
-        let [first, second] = self.intern_patterns(patterns, |network| &mut network.links.paths)?;
-        self.links.paths.get_rules_mut(first).insert(second, link_index);
-        if !is_one_way {
-            self.links.paths.get_rules_mut(second).insert(first, link_index);
         }
         Ok(())
     }
@@ -123,6 +67,65 @@ impl Network {
             });
         }
     }
+}
+
+impl Network {
+    fn intern_patterns<T>(
+        &mut self,
+        [sources, destinations]: &[String; 2],
+        get_rules: fn(&mut Network) -> &mut PathRules<T>,
+    ) -> Result<[PatternId; 2], String> {
+        let mut intern_pattern = |pattern| match get_rules(self).find_pattern(pattern) {
+            Some(pattern_id) => Ok(pattern_id),
+            None => self.hosts.match_shared_hosts(pattern).map(|hosts| get_rules(self).add_pattern(pattern, hosts)),
+        };
+        Ok([intern_pattern(sources)?, intern_pattern(destinations)?])
+    }
+
+    /// Returns the primary addresses of the host `name`. If it has not been added, `location` has reserved them.
+    pub(crate) fn reserve_initial_ips(
+        &mut self,
+        name: &str,
+        location: &'static Location<'static>,
+    ) -> Result<[IpAddr; 2], String> {
+        let Some(host) = self.hosts.find_host(name) else {
+            return self
+                .resolver
+                .reserve_host(name, location, || self.addresses.reserve_subnet_index())
+                .map(get_subnet_ips);
+        };
+        let interface = self.hosts.get_interface(host);
+        Ok([interface.ipv4, interface.ipv6].map(|address| self.addresses.get_ip(address)))
+    }
+
+    pub(crate) fn add_host_address(&mut self, timeline: &mut Timeline, name: &str, ip: IpAddr) -> Result<(), String> {
+        let host = self.hosts.find_added_host(name)?;
+        self.addresses.add_host_address(timeline, ip, host).map(drop)
+    }
+
+    /// Returns the `link_index` for [`Self::assign_link`]. Of the links that match a path, the last defined applies.
+    pub(crate) fn define_link(&mut self, link: Link) -> Result<u32, String> {
+        self.links.check_link(&link).map(|()| self.links.define_link(link))
+    }
+
+    pub(crate) fn add_link_trace(&mut self, trace: Trace) -> LinkTrace {
+        self.links.traces.push(trace);
+        LinkTrace::new(self.links.traces.len() as u32 - 1, trace.get_mean_rate())
+    }
+
+    pub(crate) fn assign_link(
+        &mut self,
+        patterns: &[String; 2],
+        link_index: u32,
+        is_one_way: bool,
+    ) -> Result<(), String> {
+        let [first, second] = self.intern_patterns(patterns, |network| &mut network.links.paths)?;
+        self.links.paths.get_rules_mut(first).insert(second, link_index);
+        if !is_one_way {
+            self.links.paths.get_rules_mut(second).insert(first, link_index);
+        }
+        Ok(())
+    }
 
     pub(crate) fn add_service_address(
         &mut self,
@@ -132,10 +135,10 @@ impl Network {
         routing: Routing,
     ) -> Result<(), String> {
         let (address, members) =
-            (self.addresses.add_host_address(timeline, ip, HostId::NONE)?, self.match_hosts(pattern)?);
+            (self.addresses.add_host_address(timeline, ip, HostId::NONE)?, self.hosts.match_hosts(pattern)?);
         for &host in &members {
-            self.update_settings(host, |settings| settings.services.push(address));
-            self.check_service_member(host)?;
+            self.hosts.update_settings(host, |settings| settings.services.push(address));
+            self.hosts.check_service_member(host)?;
         }
         self.services.add_service(address, members, routing);
         Ok(())
@@ -149,15 +152,18 @@ impl Network {
     }
 
     pub(crate) fn assign_gateway(&mut self, pattern: &str, gateway: GatewayId) -> Result<(), String> {
-        let hosts = self.match_shared_hosts(pattern)?;
+        let hosts = self.hosts.match_shared_hosts(pattern)?;
         hosts.iter().try_for_each(|&host| {
-            if self.get_interface_mut(host).gateway.replace(gateway).is_some() {
-                return Err(format!("{} is already behind a NAT gateway", self.get_host(host).name));
+            if self.hosts.get_interface_mut(host).gateway.replace(gateway).is_some() {
+                return Err(format!("{} is already behind a NAT gateway", self.hosts.get_host(host).name));
             }
-            let address =
-                self.nat.add_private_host(gateway, host, Rng::from_name(self.get_interface(host).link_key, "nat"));
+            let address = self.nat.add_private_host(
+                gateway,
+                host,
+                Rng::from_name(self.hosts.get_interface(host).link_key, "nat"),
+            );
             self.addresses.set_host(address, if hosts.len() == 1 { host } else { HostId::NONE });
-            self.check_service_member(host)
+            self.hosts.check_service_member(host)
         })
     }
 
@@ -169,19 +175,19 @@ impl Network {
 
     /// Copies the final link and filter rules to the interfaces, and lowers the resolution to what the links need.
     pub(crate) fn apply_path_rules(&mut self, timeline: &mut Timeline) {
-        for host in self.list_hosts() {
-            self.get_interface_mut(host).link_class = self.links.paths.get_class(host);
+        for host in self.hosts.list_hosts() {
+            self.hosts.get_interface_mut(host).link_class = self.links.paths.get_class(host);
             let has_filters = self.filters.is_source(host);
-            self.update_settings(host, |settings| settings.has_filters = has_filters);
+            self.hosts.update_settings(host, |settings| settings.has_filters = has_filters);
         }
-        self.distribute_receive_offload();
-        let members = Vec::from_iter(self.list_hosts().filter(|&host| self.is_service_member(host)));
-        self.services.min_latency_ns = self.links.get_min_outbound_latency_ns(&members, self.hosts.len());
-        self.nat.set_assignment_delays(|hosts| self.links.get_min_outbound_latency_ns(hosts, self.hosts.len()));
+        self.hosts.distribute_receive_offload();
+        let members = Vec::from_iter(self.hosts.list_hosts().filter(|&host| self.hosts.is_service_member(host)));
+        self.services.min_latency_ns = self.links.get_min_outbound_latency_ns(&members, self.hosts.states.len());
+        self.nat.set_assignment_delays(|hosts| self.links.get_min_outbound_latency_ns(hosts, self.hosts.states.len()));
         let list_links = || self.links.list_defined_models();
         refine_resolution(&mut timeline.clock, list_links().flat_map(LinkModel::list_resolution_limits));
         let min_latency_ns = list_links().map(LinkModel::get_reference_latency_ns).min().unwrap_or_default();
-        for bandwidth in self.hosts.iter().filter_map(|host| host.settings.bandwidth) {
+        for bandwidth in self.hosts.states.iter().filter_map(|host| host.settings.bandwidth) {
             refine_resolution(&mut timeline.clock, list_bandwidth_resolution_limits(bandwidth, min_latency_ns));
         }
     }

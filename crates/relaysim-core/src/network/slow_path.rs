@@ -8,10 +8,11 @@
 //! reads no `Host`.
 
 use super::Network;
-use super::address::AddressTarget;
+use super::address::{AddressTable, AddressTarget};
 use super::faults::{Effect, PacketEnd};
+use super::host::HostTable;
 use super::link::LinkContext;
-use super::link_table::LinkId;
+use super::link_table::{LinkId, LinkTable};
 use super::nat::{FlowPacket, GatewayId, Translation};
 use super::packet::{Packet, PacketHeader};
 use super::packet_streams::get_direction_key;
@@ -36,13 +37,15 @@ impl Packet {
     }
 }
 
-impl Network {
+impl AddressTable {
     /// Whether a packet stays on its host. One that a NAT gateway returns to its sender does not.
     #[inline]
-    fn is_loopback(&self, header: &PacketHeader) -> bool {
-        header.source_host == header.destination_host && !self.addresses.is_gateway(header.destination_address)
+    fn is_loopback_packet(&self, header: &PacketHeader) -> bool {
+        header.source_host == header.destination_host && !self.is_gateway(header.destination_address)
     }
+}
 
+impl HostTable {
     /// Whether either host of a routed packet has settings.
     #[inline(always)]
     pub(super) fn is_path_extended(&self, header: &PacketHeader) -> bool {
@@ -58,7 +61,16 @@ impl Network {
     pub(crate) fn is_behind_nat(&self, host: HostId) -> bool {
         self.find_host_gateway(host).is_some()
     }
+}
 
+impl LinkTable {
+    #[inline(always)]
+    pub(super) fn get_configured_link(&mut self, hosts: &HostTable, source: HostId, destination: HostId) -> LinkId {
+        self.get_link_id([source, destination], [source, destination].map(|host| &hosts.interfaces[host.0 as usize]))
+    }
+}
+
+impl Network {
     #[inline(always)]
     fn redirect_packet(&mut self, packet: &mut Packet, host: HostId) {
         if packet.destination_host != host {
@@ -71,7 +83,7 @@ impl Network {
     pub(super) fn transmit_on_slow_path(&mut self, timeline: &mut Timeline, mut packet: Packet) {
         let source = packet.source_host;
         packet.set_scheduled_time(timeline.clock.now_ns());
-        if self.get_interface(source).is_extended() {
+        if self.hosts.get_interface(source).is_extended() {
             return self.transmit_from_extended_host(timeline, packet);
         }
         if source == packet.destination_host {
@@ -84,14 +96,16 @@ impl Network {
     #[inline(never)]
     fn transmit_from_extended_host(&mut self, timeline: &mut Timeline, mut packet: Packet) {
         let source = packet.source_host;
-        match (self.admit_outbound(&mut packet), self.find_host_bandwidth(source)) {
+        match (self.admit_outbound(&mut packet), self.hosts.find_host_bandwidth(source)) {
             (Err(reason), _) => record_drop(timeline, &packet, reason),
             (Ok(true), _) => self.schedule_arrival(timeline, packet, 0),
             (Ok(false), None) => self.transmit_from_interface(timeline, packet),
             (Ok(false), Some(limit)) => {
                 let (socket, header) = (self.udp.sending_socket.take_if(|_| packet.protocol == Protocol::Udp), *packet);
-                let (id, size) =
-                    (self.get_host_queue(source, QueueKind::Egress, limit), header.get_wire_size(&self.addresses));
+                let (id, size) = (
+                    self.queues.get_host_queue(&mut self.hosts, source, QueueKind::Egress, limit),
+                    header.get_wire_size(&self.addresses),
+                );
                 if self.enqueue_packet(timeline, id, QueuedPacket { socket, ..packet.into() }, size) {
                     socket.inspect(|&socket| self.udp.charge_send_buffer(socket, &header));
                     self.queues.schedule_departure(timeline, id);
@@ -103,19 +117,20 @@ impl Network {
     /// Applies the stages before the source's queue. Returns whether the packet stays on its host.
     fn admit_outbound(&mut self, packet: &mut Packet) -> Result<bool, DropReason> {
         let (source, route) = (packet.source_host, packet.get_route());
-        let settings = self.get_settings(source);
-        if settings.can_lose_address() && !self.has_address(source, packet.source_address) {
+        let settings = self.hosts.get_settings(source);
+        if settings.can_lose_address() && !self.addresses.has_address(&self.services, source, packet.source_address) {
             return Err(DropReason::AddressMoved);
         }
-        let (is_local, is_member) = (self.is_local_route(route), !settings.services.is_empty());
+        let (is_local, is_member) =
+            (self.addresses.is_local_route(&self.hosts, &self.services, route), !settings.services.is_empty());
         if is_local {
             self.redirect_packet(packet, source);
         } else {
             if settings.tracks_flows {
                 let now_ns = self.arrivals.now_ns;
-                self.get_host_mut(source).flows.record_packet(packet, true, now_ns);
+                self.hosts.get_host_mut(source).flows.record_packet(packet, true, now_ns);
             }
-            self.check_interface(source)?;
+            self.hosts.check_interface(source)?;
             self.apply_hop_limit(packet);
             if self.find_send_error(packet.get_flow_protocol(), route).is_some() {
                 return Err(DropReason::SendError);
@@ -139,8 +154,8 @@ impl Network {
     /// Applies the source's gateway, and routing.
     #[inline(always)]
     fn route_packet(&mut self, timeline: &mut Timeline, packet: &mut Packet) -> Result<Receivers, DropReason> {
-        if self.get_interface(packet.source_host).is_extended() {
-            self.check_interface(packet.source_host)?;
+        if self.hosts.get_interface(packet.source_host).is_extended() {
+            self.hosts.check_interface(packet.source_host)?;
         }
         if packet.is_group() {
             return Ok(Receivers::One(packet.destination_host));
@@ -153,7 +168,7 @@ impl Network {
 
     /// Gives `header` the source with which it would leave its host and gateway, if that is already decided.
     pub(super) fn predict_public_source(&self, header: &mut PacketHeader) {
-        let services = &self.get_settings(header.source_host).services;
+        let services = &self.hosts.get_settings(header.source_host).services;
         if let Some(address) = self.services.find_public_address(services, header.source_address, &self.addresses) {
             header.source_address = address;
         } else if let Some(gateway) = self.find_crossed_gateway(header)
@@ -167,8 +182,8 @@ impl Network {
     /// Returns the gateway of the source of a packet, if that leaves the gateway's private network.
     #[inline(always)]
     fn find_crossed_gateway(&self, header: &PacketHeader) -> Option<GatewayId> {
-        let gateway = self.get_interface(header.source_host).gateway?;
-        (self.find_host_gateway(self.addresses.get_owner(header.destination_address)) != Some(gateway))
+        let gateway = self.hosts.get_interface(header.source_host).gateway?;
+        (self.hosts.find_host_gateway(self.addresses.get_owner(header.destination_address)) != Some(gateway))
             .then_some(gateway)
     }
 
@@ -180,14 +195,14 @@ impl Network {
         packet: &mut Packet,
     ) -> Result<(), DropReason> {
         let source = packet.source_host;
-        if self.get_interface(source).is_extended()
-            && self.list_host_effects(source).any(|effect| matches!(effect, Effect::NatOutage))
+        if self.hosts.get_interface(source).is_extended()
+            && self.hosts.list_host_effects(source).any(|effect| matches!(effect, Effect::NatOutage))
         {
             return Err(DropReason::NoNatMapping);
         }
         packet.decrement_hop_limit()?;
         let (interface, flow_packet) =
-            (&mut self.interfaces[source.0 as usize], packet.describe_for_gateway(true, timeline.clock.now_ns()));
+            (&mut self.hosts.interfaces[source.0 as usize], packet.describe_for_gateway(true, timeline.clock.now_ns()));
         let is_ipv4 = || self.addresses.is_ipv4(packet.source_address);
         let public = match self.nat.translate_source(interface, packet, &flow_packet, is_ipv4)? {
             Translation::Existing(public) => public,
@@ -213,13 +228,13 @@ impl Network {
         }
         match self.addresses.get_target(address) {
             AddressTarget::Host(owner) => {
-                let interface = self.get_interface(owner);
+                let interface = self.hosts.get_interface(owner);
                 let is_private = interface.gateway.is_some()
                     && self.addresses.is_ipv4(address)
-                    && self.get_interface(header.source_host).gateway != interface.gateway;
+                    && self.hosts.get_interface(header.source_host).gateway != interface.gateway;
                 let is_translated = interface.is_extended()
                     && (self.services.find_public_address(
-                        &self.get_settings(owner).services,
+                        &self.hosts.get_settings(owner).services,
                         address,
                         &self.addresses,
                     ))
@@ -261,16 +276,19 @@ impl Network {
     #[inline]
     fn transmit_to_host(&mut self, timeline: &mut Timeline, mut packet: Packet, host: HostId) {
         self.redirect_packet(&mut packet, host);
-        let is_extended = self.is_path_extended(&packet);
+        let is_extended = self.hosts.is_path_extended(&packet);
         if is_extended {
             self.track_flow(&packet, true);
             if let Err(reason) = self.check_path(&packet, PacketEnd::Source) {
                 return record_drop(timeline, &packet, reason);
             }
         }
-        if self.is_loopback(&packet) {
+        if self.addresses.is_loopback_packet(&packet) {
             self.schedule_arrival(timeline, packet, 0);
-        } else if is_extended && self.get_settings(packet.source_host).has_filters && self.filters.has_match(&packet) {
+        } else if is_extended
+            && self.hosts.get_settings(packet.source_host).has_filters
+            && self.filters.has_match(&packet)
+        {
             self.filters.enqueue_packet(packet);
         } else {
             self.transmit_over_link(timeline, packet, 0);
@@ -280,20 +298,17 @@ impl Network {
     /// Returns the link that a packet crosses now, as its `end` knows it, and the index of a fault that has its own queues.
     #[inline(always)]
     pub(super) fn find_packet_link(&mut self, header: &PacketHeader, end: PacketEnd) -> (LinkId, Option<u32>) {
-        let can_have_fault = self.path_faults.is_any_active() && self.is_path_extended(header);
+        let can_have_fault = self.path_faults.is_any_active() && self.hosts.is_path_extended(header);
         let fault_link = can_have_fault.then(|| self.find_fault_link(header, end)).flatten();
-        fault_link.unwrap_or_else(|| (self.get_configured_link(header.source_host, header.destination_host), None))
-    }
-
-    #[inline(always)]
-    pub(super) fn get_configured_link(&mut self, source: HostId, destination: HostId) -> LinkId {
-        self.links
-            .get_link_id([source, destination], [source, destination].map(|host| &self.interfaces[host.0 as usize]))
+        fault_link.unwrap_or_else(|| {
+            (self.links.get_configured_link(&self.hosts, header.source_host, header.destination_host), None)
+        })
     }
 
     pub(super) fn get_latency_ns(&mut self, header: &PacketHeader, end: PacketEnd) -> u64 {
         let (link, _) = self.find_packet_link(header, end);
-        let [source, destination] = [header.source_host, header.destination_host].map(|host| self.get_interface(host));
+        let [source, destination] =
+            [header.source_host, header.destination_host].map(|host| self.hosts.get_interface(host));
         self.links.get_model(link).draw_latency_ns(self.links.create_pair_rng(source, destination))
     }
 
@@ -347,7 +362,7 @@ impl Network {
     ) -> Result<(u64, Option<u64>), DropReason> {
         let link = self.links.get_model(link_id);
         let hosts = [packet.source_host, packet.destination_host];
-        let [source, destination] = hosts.map(|host| &self.interfaces[host.0 as usize]);
+        let [source, destination] = hosts.map(|host| &self.hosts.interfaces[host.0 as usize]);
         let direction = self.packet_streams.open_direction(hosts, get_direction_key(source, destination));
         let mut rng = self.packet_streams.create_packet_rng(direction);
         let pair_rng = self.links.create_pair_rng(source, destination);
@@ -366,7 +381,7 @@ impl Network {
         )?;
         let transit = link.draw_transit(latency_ns, &mut rng)?;
         let mut arrival_ns = departure_ns + transit.delay_ns;
-        if self.is_path_extended(packet) {
+        if self.hosts.is_path_extended(packet) {
             arrival_ns += self.draw_fault_delay(packet, fragment_count, &mut rng)?;
         }
         if let Some(bit_index) = corrupted_bit {
@@ -400,7 +415,8 @@ impl Network {
             let Some(same_packet) = self.redirect_to_mapped_host(timeline, arrival_ns, packet) else { return };
             packet = same_packet;
         }
-        let (is_loopback, is_extended) = (self.is_loopback(&packet), self.is_path_extended(&packet));
+        let (is_loopback, is_extended) =
+            (self.addresses.is_loopback_packet(&packet), self.hosts.is_path_extended(&packet));
         if is_extended && !is_loopback {
             self.track_flow(&packet, false);
         }
@@ -417,16 +433,16 @@ impl Network {
         if let Err(reason) = self.pass_destination_gateway(&mut packet, timeline.clock.now_ns()) {
             return record_drop(timeline, &packet, reason);
         }
-        if !self.get_interface(packet.destination_host).is_extended() {
+        if !self.hosts.get_interface(packet.destination_host).is_extended() {
             return self.dispatch_any_packet(timeline, executor, packet);
         }
-        let Some(limit) = self.find_host_bandwidth(packet.destination_host).filter(|_| !is_loopback) else {
+        let Some(limit) = self.hosts.find_host_bandwidth(packet.destination_host).filter(|_| !is_loopback) else {
             return self.deliver_packet(timeline, executor, packet);
         };
         // An idle queue accepts one packet of any size, but a segment that precedes the fault can be an aggregate of many.
         if packet.protocol == Protocol::Tcp
             && packet.get_wire_size(&self.addresses) > limit.queue_size
-            && self.precedes_bandwidth_fault(&packet)
+            && self.hosts.precedes_bandwidth_fault(&packet)
         {
             return record_drop(timeline, &packet, DropReason::HostQueueFull);
         }
@@ -464,14 +480,16 @@ impl Network {
 
     #[inline(always)]
     fn pass_destination_gateway(&mut self, packet: &mut Packet, now_ns: u64) -> Result<(), DropReason> {
-        let gateway @ Some(_) = self.get_interface(packet.destination_host).gateway else { return Ok(()) };
-        if self.get_interface(packet.source_host).gateway != gateway {
+        let gateway @ Some(_) = self.hosts.get_interface(packet.destination_host).gateway else { return Ok(()) };
+        if self.hosts.get_interface(packet.source_host).gateway != gateway {
             packet.decrement_hop_limit()?;
         } else if !self.addresses.is_gateway(packet.destination_address) {
             return Ok(());
         }
-        let (interface, flow_packet) =
-            (&mut self.interfaces[packet.destination_host.0 as usize], packet.describe_for_gateway(false, now_ns));
+        let (interface, flow_packet) = (
+            &mut self.hosts.interfaces[packet.destination_host.0 as usize],
+            packet.describe_for_gateway(false, now_ns),
+        );
         let is_ipv4 = || self.addresses.is_ipv4(packet.destination_address);
         let private = self.nat.translate_destination(interface, packet, &flow_packet, is_ipv4)?;
         packet.set_destination(private);
@@ -494,19 +512,21 @@ impl Network {
     #[inline(always)]
     fn check_destination(&self, header: &PacketHeader, is_loopback: bool) -> Result<(), DropReason> {
         // Linux delivers over loopback inside the sending call, so no such packet is in flight across a restart.
-        if self.is_stale(header) && (is_loopback || !self.stale_deliveries.is_enabled) {
+        if self.hosts.is_stale(header) && (is_loopback || !self.stale_deliveries.is_enabled) {
             return Err(DropReason::StaleIncarnation);
         }
-        let can_be_down = !is_loopback && self.get_interface(header.destination_host).is_extended();
-        if can_be_down { self.check_interface(header.destination_host) } else { Ok(()) }
+        let can_be_down = !is_loopback && self.hosts.get_interface(header.destination_host).is_extended();
+        if can_be_down { self.hosts.check_interface(header.destination_host) } else { Ok(()) }
     }
 
     fn deliver_packet(&mut self, timeline: &mut Timeline, executor: &mut Executor, mut packet: Packet) {
         let host = packet.destination_host;
-        if !self.get_settings(host).services.is_empty() {
+        if !self.hosts.get_settings(host).services.is_empty() {
             self.translate_member_destination(&mut packet, timeline.clock.now_ns());
         }
-        if self.get_settings(host).can_lose_address() && !self.has_address(host, packet.destination_address) {
+        if self.hosts.get_settings(host).can_lose_address()
+            && !self.addresses.has_address(&self.services, host, packet.destination_address)
+        {
             return record_drop(timeline, &packet, DropReason::AddressMoved);
         }
         self.dispatch_any_packet(timeline, executor, packet);

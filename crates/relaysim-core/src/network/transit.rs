@@ -1,8 +1,9 @@
 //! The path of a packet from the sending host to the receiving host's protocol.
 
 use super::Network;
+use super::host::HostTable;
 use super::link::Transit;
-use super::link_table::LinkId;
+use super::link_table::{LinkId, LinkTable};
 use super::packet::{Origin, Packet, PacketHeader, PacketMode, PayloadStorage};
 use super::packet_streams::{Direction, get_direction_key};
 use super::route::Route;
@@ -22,7 +23,7 @@ pub(super) enum FastPath {
 #[derive(Clone, Copy)]
 pub(super) struct Addressing(u32, PacketMode);
 
-impl Network {
+impl HostTable {
     /// Addresses a packet of `host` to the incarnation that its destination has now.
     #[inline(always)]
     pub(super) fn address_packet(&self, host: HostId, mode: PacketMode) -> Addressing {
@@ -37,6 +38,39 @@ impl Network {
         }
     }
 
+    /// Records that a socket accepted the packet, which becomes the cause of the wakes that follow.
+    #[inline(always)]
+    pub(super) fn record_delivery(&self, timeline: &mut Timeline, executor: &mut Executor, header: &PacketHeader) {
+        let (&PacketHeader { source_host, destination_host, scheduled_ns, .. }, send_index) =
+            (header, header.get_send_index());
+        let incarnation = self.get_interface(destination_host).incarnation_count;
+        timeline.counters.delivery_count += 1;
+        let event = EventKind::Delivery { incarnation, send_index, source_host, scheduled_ns };
+        executor.cause_index = timeline.record_event(destination_host, event, &[]);
+    }
+}
+
+impl LinkTable {
+    /// Whether all packets that `source` sends to `destination` at this instant share one fate.
+    pub(super) fn is_path_lossless_and_ordered(
+        &mut self,
+        hosts: &HostTable,
+        source: HostId,
+        destination: HostId,
+    ) -> bool {
+        if source == destination || destination == HostId::NONE {
+            return source == destination;
+        }
+        let is_transparent =
+            |&host: &HostId| !hosts.get_interface(host).is_extended() || hosts.get_settings(host).is_transparent();
+        [source, destination].iter().all(is_transparent) && {
+            let link_id = self.get_configured_link(hosts, source, destination);
+            self.get_model(link_id).is_lossless_and_ordered()
+        }
+    }
+}
+
+impl Network {
     /// Answers `cause` with at most 65,535 bytes.
     pub(super) fn send_reply(
         &mut self,
@@ -45,7 +79,7 @@ impl Network {
         cause: &PacketHeader,
         payload: &[u8],
     ) {
-        let (route, addressing) = (cause.reverse_route(), self.address_reply(cause));
+        let (route, addressing) = (cause.reverse_route(), self.hosts.address_reply(cause));
         let header =
             self.record_hashed_send(timeline, protocol, route, addressing, [payload, &[]], hash_payload(payload));
         self.transmit_packet(timeline, header, payload);
@@ -126,23 +160,10 @@ impl Network {
         }
     }
 
-    /// Whether all packets that `source` sends to `destination` at this instant share one fate.
-    pub(super) fn is_path_lossless_and_ordered(&mut self, source: HostId, destination: HostId) -> bool {
-        if source == destination || destination == HostId::NONE {
-            return source == destination;
-        }
-        let is_transparent =
-            |&host: &HostId| !self.get_interface(host).is_extended() || self.get_settings(host).is_transparent();
-        [source, destination].iter().all(is_transparent) && {
-            let link_id = self.get_configured_link(source, destination);
-            self.links.get_model(link_id).is_lossless_and_ordered()
-        }
-    }
-
     /// Prefetches what [`Self::find_fast_path`] reads. `destination` may be `NONE`.
     #[inline(always)]
     pub(super) fn prefetch_path(&self, source: HostId, destination: HostId) {
-        prefetch_lines(self.interfaces.as_ptr().wrapping_add(destination.0 as usize), 1);
+        prefetch_lines(self.hosts.interfaces.as_ptr().wrapping_add(destination.0 as usize), 1);
         self.packet_streams.prefetch_counter([source, destination]);
     }
 
@@ -154,11 +175,11 @@ impl Network {
         source: HostId,
         destination: HostId,
     ) -> Option<FastPath> {
-        let (hosts, source) = ([source, destination], &self.interfaces[source.0 as usize]);
+        let (hosts, source) = ([source, destination], &self.hosts.interfaces[source.0 as usize]);
         if hosts[0] == hosts[1] {
             return (!source.is_extended()).then_some(FastPath::Loopback);
         }
-        let destination = self.interfaces.get(destination.0 as usize)?;
+        let destination = self.hosts.interfaces.get(destination.0 as usize)?;
         if !(source.is_plain() & destination.is_plain()) {
             std::hint::cold_path();
             return None;
@@ -200,7 +221,7 @@ impl Network {
         let (source, destination) = (packet.source_host, packet.destination_host);
         let arrival = self.arrivals.create_arrival(packet, source);
         if self.is_remote(destination) {
-            return self.exchange.add_arrival(self.get_interface(destination).shard, arrival);
+            return self.exchange.add_arrival(self.hosts.get_interface(destination).shard, arrival);
         }
         self.arrivals.schedule_arrival(timeline, timeline.clock.round_up_to_tick(scheduled_ns), arrival);
     }
@@ -209,8 +230,11 @@ impl Network {
     pub(super) fn receive_packet(&mut self, timeline: &mut Timeline, executor: &mut Executor, packet: Packet) {
         assert!(timeline.clock.now_ns() >= packet.scheduled_ns, "a packet arrived before its scheduled time");
         let is_source_relevant =
-            self.path_faults.can_source_affect_arrival() && self.get_interface(packet.source_host).is_extended();
-        if self.can_be_stale(&packet) | !self.get_interface(packet.destination_host).is_plain() | is_source_relevant {
+            self.path_faults.can_source_affect_arrival() && self.hosts.get_interface(packet.source_host).is_extended();
+        if self.hosts.can_be_stale(&packet)
+            | !self.hosts.get_interface(packet.destination_host).is_plain()
+            | is_source_relevant
+        {
             std::hint::cold_path();
             return self.receive_on_slow_path(timeline, executor, packet.scheduled_ns, packet);
         }
@@ -224,17 +248,6 @@ impl Network {
             Protocol::Icmp => self.receive_port_unreachable(timeline, executor, &packet),
             Protocol::Tcp => self.receive_segment(timeline, executor, packet),
         }
-    }
-
-    /// Records that a socket accepted the packet, which becomes the cause of the wakes that follow.
-    #[inline(always)]
-    pub(super) fn record_delivery(&mut self, timeline: &mut Timeline, executor: &mut Executor, header: &PacketHeader) {
-        let (&PacketHeader { source_host, destination_host, scheduled_ns, .. }, send_index) =
-            (header, header.get_send_index());
-        let incarnation = self.get_interface(destination_host).incarnation_count;
-        timeline.counters.delivery_count += 1;
-        let event = EventKind::Delivery { incarnation, send_index, source_host, scheduled_ns };
-        executor.cause_index = timeline.record_event(destination_host, event, &[]);
     }
 }
 

@@ -3,7 +3,7 @@
 //! A flow has an inner pair of endpoints, which the member sees, and an outer pair, which its peer sees.
 
 use super::Network;
-use super::host::Host;
+use super::host::{Host, HostTable};
 use super::packet::{Packet, PacketHeader};
 use super::route::Route;
 use super::sweep::sweep_if_full;
@@ -64,61 +64,18 @@ pub(super) struct TranslatedFlows {
     tcp_peer_ports: FxHashMap<(EndpointPair, AddressId), TcpEntry<u16>>,
 }
 
-impl Network {
+impl HostTable {
     fn get_process(&self, member: HostId) -> Process {
         (member, self.get_interface(member).get_live_incarnation())
     }
+}
 
-    /// Translates a unicast packet that a member sends at its `scheduled_ns`. One that `is_local` stays on the member.
-    pub(super) fn translate_member_source(&mut self, packet: &mut Packet, is_local: bool) {
-        let (inner, now_ns, member) =
-            ((packet.source(), packet.destination()), packet.scheduled_ns, packet.source_host);
-        let (mut outer, services) = (inner, &self.get_settings(member).services);
-        if !is_local
-            && let Some(address) = self.services.find_public_address(services, inner.0.address, &self.addresses)
-        {
-            outer.0.address = address;
-        }
-        let (process, flows) = (self.get_process(member), &mut self.translated_flows);
-        if packet.protocol != Protocol::Tcp {
-            if let Some(flow) = flows.udp_flows.get_mut(&inner).filter(|flow| flow.is_live(process, now_ns)) {
-                (outer, flow.expiry_ns) = (flow.outer, now_ns + UDP_TIMEOUT_NS);
-            }
-        } else if packet.get_tcp_flags() == SegmentHeader::SYN {
-            flows.set_tcp_flow(&self.hosts, inner, TcpEntry { value: outer, member, created_ns: now_ns });
-        } else if let Some(entry) = flows.tcp_outer_pairs.get(&inner) {
-            outer = entry.value;
-        }
-        packet.set_source(outer.0);
-        packet.set_destination(outer.1);
-    }
-
-    /// Translates a packet that arrives at a member.
-    pub(super) fn translate_member_destination(&mut self, packet: &mut Packet, now_ns: u64) {
-        let (outer, member) = ((packet.destination(), packet.source()), packet.destination_host);
-        let (mut inner, is_translated) = (outer, self.services.is_translated(outer.0.address));
-        if is_translated {
-            let interface = self.get_interface(member);
-            inner.0.address = if self.addresses.is_ipv4(outer.0.address) { interface.ipv4 } else { interface.ipv6 };
-        }
-        packet.set_destination(inner.0);
-        let process = self.get_process(member);
-        match packet.protocol {
-            Protocol::Tcp => inner.1.port = self.assign_peer_port(packet, outer, now_ns),
-            Protocol::Udp if is_translated => {
-                inner.1.port = self.translated_flows.record_datagram(outer, inner.0, process, now_ns)
-            }
-            Protocol::Udp => _ = self.translated_flows.udp_flows.remove(&inner),
-            Protocol::Icmp => {}
-        }
-        packet.set_source(inner.1);
-    }
-
+impl TranslatedFlows {
     /// Returns the peer's inner port for a segment of the flow `outer`, whose destination in `header` has been translated.
     ///
     /// As in Linux's destination NAT, that is another port if the peer's own would join another connection of the member.
-    fn assign_peer_port(&mut self, header: &PacketHeader, outer: EndpointPair, now_ns: u64) -> u16 {
-        let (flows, hosts, member) = (&mut self.translated_flows, &self.hosts, header.destination_host);
+    fn assign_peer_port(&mut self, hosts: &HostTable, header: &PacketHeader, outer: EndpointPair, now_ns: u64) -> u16 {
+        let (flows, hosts, member) = (self, &hosts.states, header.destination_host);
         let port_key = (outer, header.destination_address);
         let get_inner = |port| (header.destination(), Endpoint { port, ..header.source() });
         let is_same_flow =
@@ -144,9 +101,7 @@ impl Network {
         }
         port
     }
-}
 
-impl TranslatedFlows {
     /// Records a datagram of the flow `outer` at the endpoint `member`. Returns the peer's inner port, which is another one
     /// if its own belongs to a flow through another service.
     fn record_datagram(&mut self, outer: EndpointPair, member: Endpoint, process: Process, now_ns: u64) -> u16 {
@@ -180,5 +135,52 @@ impl TranslatedFlows {
             sweep_if_full(&mut self.tcp_outer_pairs, |&inner, entry| entry.is_live(hosts, inner, outer.created_ns));
             self.tcp_outer_pairs.insert(inner, outer);
         }
+    }
+}
+
+impl Network {
+    /// Translates a unicast packet that a member sends at its `scheduled_ns`. One that `is_local` stays on the member.
+    pub(super) fn translate_member_source(&mut self, packet: &mut Packet, is_local: bool) {
+        let (inner, now_ns, member) =
+            ((packet.source(), packet.destination()), packet.scheduled_ns, packet.source_host);
+        let (mut outer, services) = (inner, &self.hosts.get_settings(member).services);
+        if !is_local
+            && let Some(address) = self.services.find_public_address(services, inner.0.address, &self.addresses)
+        {
+            outer.0.address = address;
+        }
+        let (process, flows) = (self.hosts.get_process(member), &mut self.translated_flows);
+        if packet.protocol != Protocol::Tcp {
+            if let Some(flow) = flows.udp_flows.get_mut(&inner).filter(|flow| flow.is_live(process, now_ns)) {
+                (outer, flow.expiry_ns) = (flow.outer, now_ns + UDP_TIMEOUT_NS);
+            }
+        } else if packet.get_tcp_flags() == SegmentHeader::SYN {
+            flows.set_tcp_flow(&self.hosts.states, inner, TcpEntry { value: outer, member, created_ns: now_ns });
+        } else if let Some(entry) = flows.tcp_outer_pairs.get(&inner) {
+            outer = entry.value;
+        }
+        packet.set_source(outer.0);
+        packet.set_destination(outer.1);
+    }
+
+    /// Translates a packet that arrives at a member.
+    pub(super) fn translate_member_destination(&mut self, packet: &mut Packet, now_ns: u64) {
+        let (outer, member) = ((packet.destination(), packet.source()), packet.destination_host);
+        let (mut inner, is_translated) = (outer, self.services.is_translated(outer.0.address));
+        if is_translated {
+            let interface = self.hosts.get_interface(member);
+            inner.0.address = if self.addresses.is_ipv4(outer.0.address) { interface.ipv4 } else { interface.ipv6 };
+        }
+        packet.set_destination(inner.0);
+        let process = self.hosts.get_process(member);
+        match packet.protocol {
+            Protocol::Tcp => inner.1.port = self.translated_flows.assign_peer_port(&self.hosts, packet, outer, now_ns),
+            Protocol::Udp if is_translated => {
+                inner.1.port = self.translated_flows.record_datagram(outer, inner.0, process, now_ns)
+            }
+            Protocol::Udp => _ = self.translated_flows.udp_flows.remove(&inner),
+            Protocol::Icmp => {}
+        }
+        packet.set_source(inner.1);
     }
 }

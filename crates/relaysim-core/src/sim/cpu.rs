@@ -121,7 +121,12 @@ impl Sim {
     #[track_caller]
     fn update_cpus(&mut self, hosts: String, update: impl Fn(&mut CpuSettings) + 'static) {
         self.defer_step(move |world| {
-            world.network.match_hosts(&hosts)?.iter().for_each(|&host| update(&mut world.hosts.get_host_mut(host).cpu));
+            world
+                .network
+                .hosts
+                .match_hosts(&hosts)?
+                .iter()
+                .for_each(|&host| update(&mut world.hosts.get_host_mut(host).cpu));
             Ok(())
         });
     }

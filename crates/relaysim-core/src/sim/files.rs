@@ -24,7 +24,7 @@ impl Sim {
     pub fn write_file(&mut self, hosts: impl Into<String>, path: impl AsRef<Path>, contents: impl AsRef<[u8]>) {
         let (hosts, path, contents) = (hosts.into(), path.as_ref().to_owned(), contents.as_ref().to_vec());
         self.defer_step(move |world| {
-            let (hosts, file_systems) = (world.network.match_hosts(&hosts)?, world.hooks.file_systems);
+            let (hosts, file_systems) = (world.network.hosts.match_hosts(&hosts)?, world.hooks.file_systems);
             let result = file_systems.ok_or("the run has no file systems")?.write_file(&hosts, &path, &contents);
             result.map_err(|error| format!("cannot write the file {path:?}: {}", error.kind()))
         });
@@ -39,7 +39,7 @@ impl Sim {
             if !world.timeline.is_std_virtualized {
                 return Err("hosts have no disk unless the test calls Sim::virtualize_std".to_owned());
             }
-            for host in world.network.match_hosts(&hosts)? {
+            for host in world.network.hosts.match_hosts(&hosts)? {
                 world.hosts.get_host_mut(host).disk.get_or_insert_default().latency = latency.clone();
             }
             Ok(())

@@ -90,7 +90,7 @@ impl Sim {
         let check = Box::new(move |host: &str| check(host).map_err(|error| format!("{error:#}")));
         self.defer_step(move |world| {
             let invariant = Rc::new(HostInvariant { name: name.as_str().into(), location, check: RefCell::new(check) });
-            for host in world.network.match_hosts(&hosts)? {
+            for host in world.network.hosts.match_hosts(&hosts)? {
                 world.checked_hosts.entry(host).or_default().invariants.push(invariant.clone());
             }
             Ok(())

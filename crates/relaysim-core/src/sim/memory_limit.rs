@@ -35,7 +35,7 @@ impl Sim {
     pub fn set_host_memory_limit(&mut self, hosts: impl Into<String>, limit: MemoryLimit) {
         let hosts = hosts.into();
         self.defer_step(move |world| {
-            for host in world.network.match_hosts(&hosts)? {
+            for host in world.network.hosts.match_hosts(&hosts)? {
                 let host = world.hosts.get_host_mut(host);
                 if host.is_client && limit.restart_delay.is_some() {
                     return Err(format!("{hosts:?} matches the client {}, which cannot restart", host.name));

@@ -199,7 +199,7 @@ impl Sim {
     pub fn allow_task_panics(&mut self, hosts: impl Into<String>) {
         let hosts = hosts.into();
         self.defer_step(move |world| {
-            for host in world.network.match_hosts(&hosts)? {
+            for host in world.network.hosts.match_hosts(&hosts)? {
                 world.hosts.get_host_mut(host).allows_task_panics = true;
             }
             Ok(())
@@ -296,7 +296,7 @@ impl Sim {
             world.network.arrivals.set_resolution(world.timeline.clock.resolution_ns);
             let triggers = self.fault_declarations.faults.iter().filter_map(|(_, fault)| fault.trigger.as_ref());
             for trigger in triggers.filter(|trigger| trigger.delay.is_zero()) {
-                let hosts = world.network.match_hosts(trigger.host.as_deref().unwrap_or("*"));
+                let hosts = world.network.hosts.match_hosts(trigger.host.as_deref().unwrap_or("*"));
                 hosts.into_iter().flatten().for_each(|host| world.executor.preemption.add_immediate_trigger(host));
             }
             let (injector, mut context) = world.borrow_injector();
@@ -364,7 +364,7 @@ fn add_host_entry(name: String, is_client: bool, create_main: MainFactory) {
 #[track_caller]
 fn require_host(name: &str) -> HostId {
     let location = Location::caller();
-    let host = with_world(|world| world.network.find_added_host(name))
+    let host = with_world(|world| world.network.hosts.find_added_host(name))
         .unwrap_or_else(|message| reject_usage(location, message));
     if with_world(|world| world.timeline.trace.is_remote_host(host)) {
         reject_usage(

@@ -116,7 +116,7 @@ impl Sim {
     #[track_caller]
     pub fn set_host_bandwidth(&mut self, hosts: impl Into<String>, bits_per_second: u64, queue_size: u32) {
         let hosts = hosts.into();
-        self.defer_step(move |world| world.network.set_host_bandwidth(&hosts, bits_per_second, queue_size));
+        self.defer_step(move |world| world.network.hosts.set_host_bandwidth(&hosts, bits_per_second, queue_size));
     }
 
     /// Returns the primary IPv4 address with which the host `name` starts. The host may be added later.
@@ -251,7 +251,7 @@ impl Sim {
     #[track_caller]
     pub fn add_dns_cache(&mut self, hosts: impl Into<String>) {
         let hosts = hosts.into();
-        self.defer_step(move |world| world.network.add_name_cache(&hosts));
+        self.defer_step(move |world| world.network.hosts.add_name_cache(&hosts));
     }
 
     /// Sets the largest `SO_RCVBUF` and `SO_SNDBUF` of the hosts that match `hosts`. Both defaults are 4 MiB.
@@ -260,7 +260,7 @@ impl Sim {
     #[track_caller]
     pub fn set_socket_buffer_limits(&mut self, hosts: impl Into<String>, rmem_max: u32, wmem_max: u32) {
         let hosts = hosts.into();
-        self.defer_step(move |world| world.network.set_buffer_size_limits(&hosts, [rmem_max, wmem_max]));
+        self.defer_step(move |world| world.network.hosts.set_buffer_size_limits(&hosts, [rmem_max, wmem_max]));
     }
 
     /// Lets each process of the hosts that match `hosts` have `limit` socket descriptors open. There is no default.
@@ -269,7 +269,7 @@ impl Sim {
     #[track_caller]
     pub fn set_descriptor_limit(&mut self, hosts: impl Into<String>, limit: u32) {
         let hosts = hosts.into();
-        self.defer_step(move |world| world.network.set_descriptor_limit(&hosts, limit));
+        self.defer_step(move |world| world.network.hosts.set_descriptor_limit(&hosts, limit));
     }
 
     /// Sets whether quinn-udp and its forks find segmentation and receive offload on the hosts that match `hosts`.
@@ -278,7 +278,7 @@ impl Sim {
     #[track_caller]
     pub fn set_udp_offload(&mut self, hosts: impl Into<String>, is_available: bool) {
         let hosts = hosts.into();
-        self.defer_step(move |world| world.network.set_udp_offload(&hosts, is_available));
+        self.defer_step(move |world| world.network.hosts.set_udp_offload(&hosts, is_available));
     }
 
     #[track_caller]
@@ -305,7 +305,7 @@ impl Sim {
     /// Applies the deferred calls, and prepares for the faults of the set-up function and of `replacement_schedule`.
     pub(super) fn finish_network_set_up(&mut self, replacement_schedule: Option<&FaultSchedule>) {
         if let Some((name, location)) = with_world(|world| world.network.resolver.find_unused_reservation()) {
-            apply_step(location, |world| world.network.find_added_host(&name));
+            apply_step(location, |world| world.network.hosts.find_added_host(&name));
         }
         let replacement_faults = replacement_schedule.into_iter().flat_map(|schedule| &schedule.faults);
         let faults = self.fault_declarations.faults.iter().map(|(_, scheduled)| scheduled).chain(replacement_faults);
@@ -319,7 +319,7 @@ impl Sim {
         with_world(|World { hooks, timeline, network, hosts, .. }| {
             hosts
                 .list_ids()
-                .for_each(|host| network.reduce_host_bandwidth(host, hosts.get_host(host).cpu.background_load));
+                .for_each(|host| network.hosts.reduce_host_bandwidth(host, hosts.get_host(host).cpu.background_load));
             network.apply_path_rules(timeline);
             hooks.call_on_side_heap(|| {
                 faults.for_each(|scheduled| network.prepare_network_fault(timeline, &scheduled.fault))

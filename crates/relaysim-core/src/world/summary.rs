@@ -121,7 +121,7 @@ pub(crate) fn summarize_run_until(world: &World, mut result: RunResult, end: Tra
     world.report_tasks();
     if let RunResult::Failed(failure) = &mut result {
         failure.task = world.executor.current_task.map(|task| world.hosts.describe_task(&world.executor, task));
-        failure.notes.extend(world.network.describe_stale_deliveries());
+        failure.notes.extend(world.network.stale_deliveries.describe_stale_deliveries(&world.network.hosts));
         failure.notes.extend(world.hosts.disk_notes.iter().cloned());
         failure.notes.extend(world.timeline.describe_clock_wrap());
         if matches!(failure.kind, FailureKind::Panic | FailureKind::Error | FailureKind::Invariant)

@@ -83,7 +83,7 @@ impl Network {
         if gateway.routes_by_bound_ports() {
             hosts.extend(self.nat.find_mapped_host(header, self.arrivals.now_ns));
             if hosts.is_empty() {
-                hosts.extend(gateway.hosts.iter().copied().filter(|&host| match self.get_host(host) {
+                hosts.extend(gateway.hosts.iter().copied().filter(|&host| match self.hosts.get_host(host) {
                     host if is_tcp => host.tcp.is_port_bound(port),
                     host => host.udp.is_port_bound(port),
                 }));

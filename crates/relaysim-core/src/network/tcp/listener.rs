@@ -5,6 +5,7 @@ use super::{TcpSocketId, TcpTable};
 use crate::executor::Executor;
 use crate::network::Network;
 use crate::network::errno::Errno;
+use crate::network::host::HostTable;
 use crate::network::packet::Packet;
 use crate::network::transit::record_drop;
 use crate::timeline::Timeline;
@@ -55,6 +56,15 @@ impl TcpTable {
             tcp.listener_mut(listener).acceptor_wake_ns = timeline.clock.now_ns();
         }
     }
+
+    /// Stops listening, and returns the sockets that were not accepted.
+    pub(super) fn remove_listener(&mut self, hosts: &mut HostTable, id: TcpSocketId) -> Vec<TcpSocketId> {
+        let tcp = self;
+        let Some(listener) = tcp.socket_mut(id).listener.take() else { return Vec::new() };
+        hosts.states[tcp.socket(id).route.source_host.0 as usize].tcp.bindings.unregister_listener(tcp.socket(id));
+        listener.handshakes.values().for_each(|&child| tcp.socket_mut(child).parent = None);
+        listener.handshakes.into_values().chain(listener.accept_queue).collect()
+    }
 }
 
 impl Network {
@@ -73,7 +83,7 @@ impl Network {
             self.bind_tcp_socket(timeline, executor, id, self.addresses.get_bound_address(socket.local, 0))?;
         }
         let socket = self.tcp.socket(id);
-        self.hosts[socket.route.source_host.0 as usize].tcp.bindings.register_listener(id, socket)?;
+        self.hosts.states[socket.route.source_host.0 as usize].tcp.bindings.register_listener(id, socket)?;
         self.tcp.socket_mut(id).listener.get_or_insert_default().backlog = backlog.min(MAX_BACKLOG);
         Ok(())
     }
@@ -88,6 +98,7 @@ impl Network {
     ) {
         let (header, route) = (packet.decode_segment_header(), packet.reverse_route());
         let is_refused = self
+            .hosts
             .get_host(route.source_host)
             .tcp
             .find_local_peer(route)
@@ -96,23 +107,24 @@ impl Network {
         else {
             record_drop(timeline, packet, DropReason::PortClosed);
             if let Some(reset) = create_reset(&header) {
-                self.send_segments(timeline, route, TcpSocketId(0), self.address_reply(packet), [reset]);
+                self.send_segments(timeline, route, TcpSocketId(0), self.hosts.address_reply(packet), [reset]);
             }
             return;
         };
         if self.drop_if_backlog_full(timeline, executor, listener, packet) {
             return;
         }
-        self.record_delivery(timeline, executor, packet);
+        self.hosts.record_delivery(timeline, executor, packet);
         let parent = self.tcp.socket(listener);
-        let id = self.create_tcp_socket(
+        let id = self.tcp.create_socket(
+            &mut self.hosts,
             executor,
             parent.owner,
             parent.local,
             Connection::new(parent.connection.options.clone()),
         );
         let binding = self.tcp.socket(listener).binding.expect("a listener is bound");
-        self.get_host_mut(route.source_host).tcp.bindings.share_binding(binding);
+        self.hosts.get_host_mut(route.source_host).tcp.bindings.share_binding(binding);
         let socket = self.tcp.socket_mut(id);
         (socket.binding, socket.parent, socket.peer_hint) = (Some(binding), Some(listener), TcpSocketId(packet.flow.0));
         let slot_index = socket.slot_index;
@@ -139,14 +151,5 @@ impl Network {
             record_drop(timeline, packet, DropReason::BacklogFull);
         }
         true
-    }
-
-    /// Stops listening, and returns the sockets that were not accepted.
-    pub(super) fn remove_listener(&mut self, id: TcpSocketId) -> Vec<TcpSocketId> {
-        let tcp = &mut self.tcp;
-        let Some(listener) = tcp.socket_mut(id).listener.take() else { return Vec::new() };
-        self.hosts[tcp.socket(id).route.source_host.0 as usize].tcp.bindings.unregister_listener(tcp.socket(id));
-        listener.handshakes.values().for_each(|&child| tcp.socket_mut(child).parent = None);
-        listener.handshakes.into_values().chain(listener.accept_queue).collect()
     }
 }

@@ -226,7 +226,7 @@ impl Network {
             let starts_burst = lookahead.segments[index.wrapping_sub(1) % PIPELINE_LENGTH].socket_index != socket_index;
             self.tcp.prefetch_socket(TcpSocketId(socket_index));
             for host in [packet.source_host, packet.destination_host] {
-                prefetch_lines(self.interfaces.as_ptr().wrapping_add(host.0 as usize), 1);
+                prefetch_lines(self.hosts.interfaces.as_ptr().wrapping_add(host.0 as usize), 1);
             }
             packet.get_block().inspect(|data| data.prefetch_reference_count());
             segment = ExpectedSegment {
@@ -248,7 +248,10 @@ impl Network {
             socket.readers.prefetch_waker();
             if let Some(output) = self.tcp.sockets.get(socket.hints.output_socket.0 as usize) {
                 executor.prefetch_slot(output.hints.writer_slot_index);
-                prefetch_lines(self.interfaces.as_ptr().wrapping_add(output.route.destination_host.0 as usize), 1);
+                prefetch_lines(
+                    self.hosts.interfaces.as_ptr().wrapping_add(output.route.destination_host.0 as usize),
+                    1,
+                );
             }
         }
     }

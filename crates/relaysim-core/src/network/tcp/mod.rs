@@ -28,6 +28,8 @@ use super::packet::{OutgoingSegment, Packet, PacketHeader, PacketMode};
 use super::route::Route;
 use super::transit::Addressing;
 use crate::executor::{Executor, IncarnationId, TaskWaits, WaiterList};
+use crate::network::host::HostTable;
+use crate::network::link_table::LinkTable;
 use crate::timeline::{EntryHandle, Event, Timeline};
 use connection::{Connection, Effects, NEVER, State};
 use relaysim_model::{Endpoint, EventKind, Protocol, SegmentHeader};
@@ -222,37 +224,31 @@ impl TcpTable {
                 (deadline_ns, timeline.events.schedule(tick, Event::TcpTimer(id.0)));
         }
     }
-}
 
-fn reverse_route(Route { source, destination, source_host, destination_host }: Route) -> Route {
-    Route { source: destination, destination: source, source_host: destination_host, destination_host: source_host }
-}
-
-impl Network {
     #[inline(always)]
-    fn find_receiving_connection(&self, packet: &Packet) -> Option<TcpSocketId> {
+    fn find_receiving_connection(&self, hosts: &HostTable, packet: &Packet) -> Option<TcpSocketId> {
         let (route, hint) = (packet.reverse_route(), TcpSocketId(packet.flow.0));
-        let socket =
-            self.tcp.sockets.get(hint.0 as usize).filter(|socket| socket.connection.state == State::Established);
+        let socket = self.sockets.get(hint.0 as usize).filter(|socket| socket.connection.state == State::Established);
         if socket.is_some_and(|socket| ConnectionKey::new(socket.route) == ConnectionKey::new(route)) {
-            debug_assert_eq!(self.get_host(route.source_host).tcp.find_connection(route), Some(hint));
+            debug_assert_eq!(hosts.get_host(route.source_host).tcp.find_connection(route), Some(hint));
             return Some(hint);
         }
         std::hint::cold_path();
-        self.get_host(route.source_host).tcp.find_connection(route)
+        hosts.get_host(route.source_host).tcp.find_connection(route)
     }
 
-    fn create_tcp_socket(
+    fn create_socket(
         &mut self,
+        hosts: &mut HostTable,
         executor: &Executor,
         owner: IncarnationId,
         local: LocalAddress,
         connection: Connection,
     ) -> TcpSocketId {
         let host = executor.get_incarnation(owner).host;
-        let endpoint = Endpoint { address: self.get_interface(host).ipv4, port: 0 };
-        let slot = self.hosts[host.0 as usize].tcp.sockets.vacant_entry();
-        let id = TcpSocketId(self.tcp.sockets.insert(SocketState {
+        let endpoint = Endpoint { address: hosts.get_interface(host).ipv4, port: 0 };
+        let slot = hosts.states[host.0 as usize].tcp.sockets.vacant_entry();
+        let id = TcpSocketId(self.sockets.insert(SocketState {
             connection,
             route: Route { source: endpoint, destination: endpoint, source_host: host, destination_host: host },
             peer_hint: TcpSocketId(0),
@@ -271,10 +267,26 @@ impl Network {
             loopback_send_poll: 0,
         }) as u32);
         slot.insert(id);
-        self.tcp.record_table_address(id);
+        self.record_table_address(id);
         id
     }
 
+    /// Lets the next operation aggregate segments, if it has several to send and the path treats them all alike.
+    #[inline]
+    fn enable_aggregation(&mut self, hosts: &HostTable, links: &mut LinkTable, id: TcpSocketId, write_length: usize) {
+        let socket = self.socket(id);
+        if socket.connection.exceeds_one_segment(write_length) {
+            let Route { source_host, destination_host, .. } = socket.route;
+            self.effects.can_aggregate = links.is_path_lossless_and_ordered(hosts, source_host, destination_host);
+        }
+    }
+}
+
+fn reverse_route(Route { source, destination, source_host, destination_host }: Route) -> Route {
+    Route { source: destination, destination: source, source_host: destination_host, destination_host: source_host }
+}
+
+impl Network {
     /// Runs `operation` on a connection and applies its effects. The socket may be freed afterwards.
     #[inline(always)]
     fn update_connection<T>(
@@ -322,7 +334,7 @@ impl Network {
             _ => self.send_all_packets(timeline, id),
         }
         if state != previous_state || state == State::Closed {
-            self.apply_state_change(timeline, executor, id, previous_state);
+            self.tcp.apply_state_change(&mut self.hosts, timeline, executor, id, previous_state);
         }
     }
 
@@ -346,7 +358,7 @@ impl Network {
             timeline,
             route,
             hint,
-            self.address_packet(route.source_host, PacketMode::Unicast),
+            self.hosts.address_packet(route.source_host, PacketMode::Unicast),
             segments,
         );
     }
@@ -389,19 +401,9 @@ impl Network {
         }
     }
 
-    /// Lets the next operation aggregate segments, if it has several to send and the path treats them all alike.
-    #[inline]
-    fn enable_aggregation(&mut self, id: TcpSocketId, write_length: usize) {
-        let socket = self.tcp.socket(id);
-        if socket.connection.exceeds_one_segment(write_length) {
-            let Route { source_host, destination_host, .. } = socket.route;
-            self.tcp.effects.can_aggregate = self.is_path_lossless_and_ordered(source_host, destination_host);
-        }
-    }
-
     #[inline(never)]
     pub(super) fn receive_segment(&mut self, timeline: &mut Timeline, executor: &mut Executor, packet: Packet) {
-        let Some(id) = self.find_receiving_connection(&packet) else {
+        let Some(id) = self.tcp.find_receiving_connection(&self.hosts, &packet) else {
             return self.receive_unmatched_segment(timeline, executor, &packet);
         };
         let socket = self.tcp.socket(id);
@@ -420,8 +422,8 @@ impl Network {
                 self.tcp.socket_mut(id).peer_hint = TcpSocketId(packet.flow.0);
             }
         }
-        self.record_delivery(timeline, executor, &packet);
-        self.enable_aggregation(id, 0);
+        self.hosts.record_delivery(timeline, executor, &packet);
+        self.tcp.enable_aggregation(&self.hosts, &mut self.links, id, 0);
         self.update_connection(timeline, executor, id, |connection, effects| {
             connection.receive_segment(packet, effects)
         });

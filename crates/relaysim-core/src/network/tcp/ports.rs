@@ -4,11 +4,12 @@
 
 use super::connection::State;
 use super::options::TcpOption;
-use super::{HostTcp, SocketState, TcpSocketId};
+use super::{HostTcp, SocketState, TcpSocketId, TcpTable};
 use crate::executor::Executor;
 use crate::network::Network;
 use crate::network::binding::{Device, LocalAddress, PortTable};
 use crate::network::errno::Errno;
+use crate::network::host::HostTable;
 use crate::network::port_search::PortRequest;
 use crate::network::route::Route;
 use crate::timeline::Timeline;
@@ -103,6 +104,19 @@ impl HostTcp {
     }
 }
 
+impl TcpTable {
+    pub(crate) fn bind_device(&mut self, hosts: &mut HostTable, id: TcpSocketId, device: Option<Device>) {
+        let socket = self.socket_mut(id);
+        socket.local.device = device;
+        // The binding of an accepted socket is its listener's.
+        if let Some(binding_id) = socket.binding.filter(|_| socket.connection.state == State::Unconnected) {
+            let host = &mut hosts.states[socket.route.source_host.0 as usize];
+            host.tcp.bindings.entries[binding_id.0 as usize].local.device = device;
+            host.port_search.release_port(socket.route.source.port);
+        }
+    }
+}
+
 impl Network {
     pub(crate) fn bind_tcp_socket(
         &mut self,
@@ -121,17 +135,19 @@ impl Network {
         }
         let is_free_bind = socket.connection.options.is_enabled(TcpOption::FreeBind);
         let local = self
-            .resolve_local_address(timeline, host, address.ip(), !unbound.accepts_ipv4, is_free_bind)?
+            .addresses
+            .resolve_local_address(&self.services, timeline, host, address.ip(), !unbound.accepts_ipv4, is_free_bind)?
             .with_device_of(unbound);
         let binding = Binding::new(self.tcp.socket(id), local, false);
         let conflicts = |other: &Binding| match address.port() {
             0 => local.overlaps(other.local),
             _ => binding.conflicts_with(other),
         };
-        let port = self.choose_port(executor, owner, PortRequest::TcpBind(local), address.port(), |network, port| {
-            !network.get_host(host).tcp.bindings.list_bindings(port).any(|(_, other)| conflicts(other))
-        });
-        self.hosts[host.0 as usize].tcp.bindings.insert_binding(
+        let port =
+            self.hosts.choose_port(executor, owner, PortRequest::TcpBind(local), address.port(), |table, port| {
+                !table.get_host(host).tcp.bindings.list_bindings(port).any(|(_, other)| conflicts(other))
+            });
+        self.hosts.states[host.0 as usize].tcp.bindings.insert_binding(
             self.tcp.socket_mut(id),
             binding,
             port.ok_or(Errno::AddressInUse)?,
@@ -145,18 +161,7 @@ impl Network {
         let ip = self.addresses.get_ip(socket.route.destination.address);
         !matches!(socket.connection.state, State::Unconnected | State::Closed)
             && !device.carries_address(ip)
-            && (ip.is_loopback() || !self.is_local_route(socket.route))
-    }
-
-    pub(crate) fn bind_tcp_device(&mut self, id: TcpSocketId, device: Option<Device>) {
-        let socket = self.tcp.socket_mut(id);
-        socket.local.device = device;
-        // The binding of an accepted socket is its listener's.
-        if let Some(binding_id) = socket.binding.filter(|_| socket.connection.state == State::Unconnected) {
-            let host = &mut self.hosts[socket.route.source_host.0 as usize];
-            host.tcp.bindings.entries[binding_id.0 as usize].local.device = device;
-            host.port_search.release_port(socket.route.source.port);
-        }
+            && (ip.is_loopback() || !self.addresses.is_local_route(&self.hosts, &self.services, socket.route))
     }
 
     /// Completes the source of `route` for `connect`, so that its four-tuple is unique, and binds the socket to it.
@@ -176,21 +181,21 @@ impl Network {
         let reuses_time_wait = is_bound || is_local;
         let request =
             PortRequest::TcpConnect { source: route.source.address, destination: route.destination, is_local };
-        let port = self.choose_port(executor, owner, request, route.source.port, |network, port| {
-            let (host, route) = (&network.get_host(route.source_host).tcp, with_port(port));
+        let port = self.hosts.choose_port(executor, owner, request, route.source.port, |table, port| {
+            let (host, route) = (&table.get_host(route.source_host).tcp, with_port(port));
             let is_shareable = || host.bindings.list_bindings(port).all(|(_, other)| other.is_automatic);
-            let is_reusable = |other| reuses_time_wait && network.tcp.socket(other).connection.state == State::TimeWait;
+            let is_reusable = |other| reuses_time_wait && self.tcp.socket(other).connection.state == State::TimeWait;
             host.find_connection(route).is_none_or(is_reusable)
                 && (is_bound || route.source != route.destination && is_shareable())
         });
         let route = with_port(port.ok_or(Errno::AddressNotAvailable)?);
-        if let Some(previous) = self.get_host(route.source_host).tcp.find_connection(route) {
+        if let Some(previous) = self.hosts.get_host(route.source_host).tcp.find_connection(route) {
             self.update_connection(timeline, executor, previous, |connection, effects| {
                 connection.enter_closed_state(None, effects)
             });
         }
         if !is_bound {
-            let (socket, host) = (self.tcp.socket_mut(id), &mut self.hosts[route.source_host.0 as usize]);
+            let (socket, host) = (self.tcp.socket_mut(id), &mut self.hosts.states[route.source_host.0 as usize]);
             host.tcp.bindings.insert_binding(socket, Binding::new(socket, local, true), route.source.port);
         }
         Ok(route)
@@ -198,7 +203,7 @@ impl Network {
 
     /// Returns the listener for the connection whose outgoing route is `route`.
     pub(super) fn find_listener(&self, route: Route) -> Option<TcpSocketId> {
-        let bindings = self.get_host(route.source_host).tcp.bindings.list_bindings(route.source.port);
+        let bindings = self.hosts.get_host(route.source_host).tcp.bindings.list_bindings(route.source.port);
         let candidates = bindings
             .filter(|(_, binding)| binding.local.accepts(route.source.address, &self.addresses))
             .filter(|(_, binding)| {
@@ -207,6 +212,6 @@ impl Network {
             .filter_map(|(_, binding)| Some((binding.local.get_specificity(), binding.listener?)));
         let (max_specificity, _) = candidates.clone().max()?;
         let group: SmallVec<[_; 4]> = candidates.filter(|&(specificity, _)| specificity == max_specificity).collect();
-        Some(group[self.create_connection_rng(route, "tcp/listener").draw_below(group.len() as u64) as usize].1)
+        Some(group[self.hosts.create_connection_rng(route, "tcp/listener").draw_below(group.len() as u64) as usize].1)
     }
 }

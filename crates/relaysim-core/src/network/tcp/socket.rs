@@ -5,8 +5,10 @@ use super::options::TcpOption;
 use super::{TcpSocketId, TcpTable};
 use crate::executor::{Executor, IncarnationId};
 use crate::network::Network;
+use crate::network::address::AddressTable;
 use crate::network::binding::LocalAddress;
 use crate::network::errno::Errno;
+use crate::network::host::HostTable;
 use crate::network::route::Route;
 use crate::network::udp::ReceiveMode;
 use crate::timeline::Timeline;
@@ -92,41 +94,101 @@ impl TcpTable {
         }
         executor.poll_budget(waker)
     }
-}
 
-impl Network {
-    fn find_loopback_peer(&self, route: Route) -> Option<&super::SocketState> {
-        self.get_host(route.source_host).tcp.find_local_peer(route).map(|peer| self.tcp.socket(peer))
+    fn find_loopback_peer(&self, hosts: &HostTable, route: Route) -> Option<&super::SocketState> {
+        hosts.get_host(route.source_host).tcp.find_local_peer(route).map(|peer| self.socket(peer))
     }
 
     /// Whether data, a FIN or a reset is in flight to a socket over loopback. On Linux, a read would already find it.
-    fn awaits_loopback_segment(&self, id: TcpSocketId) -> bool {
-        let super::SocketState { connection, route, .. } = self.tcp.socket(id);
+    fn awaits_loopback_segment(&self, hosts: &HostTable, id: TcpSocketId) -> bool {
+        let super::SocketState { connection, route, .. } = self.socket(id);
         route.source_host == route.destination_host
-            && self.find_loopback_peer(*route).is_none_or(|peer| connection.lags_behind(&peer.connection))
+            && self.find_loopback_peer(hosts, *route).is_none_or(|peer| connection.lags_behind(&peer.connection))
     }
 
     /// Whether the current poll has sent the socket data or a FIN over loopback.
-    pub(in crate::network) fn awaits_tcp_segment_of_current_poll(&self, timeline: &Timeline, id: TcpSocketId) -> bool {
+    pub(in crate::network) fn awaits_segment_of_current_poll(
+        &self,
+        hosts: &HostTable,
+        timeline: &Timeline,
+        id: TcpSocketId,
+    ) -> bool {
         let is_sender = |peer: &super::SocketState| peer.loopback_send_poll == timeline.counters.poll_count;
-        self.awaits_loopback_segment(id) && self.find_loopback_peer(self.tcp.socket(id).route).is_some_and(is_sender)
+        self.awaits_loopback_segment(hosts, id)
+            && self.find_loopback_peer(hosts, self.socket(id).route).is_some_and(is_sender)
     }
 
     /// Returns the TTL of the connection whose outgoing route is `route`.
-    pub(in crate::network) fn find_tcp_hop_limit(&self, route: Route, is_ipv4: bool) -> Option<u32> {
-        let options = &self.tcp.socket(self.get_host(route.source_host).tcp.find_connection(route)?).connection.options;
+    pub(in crate::network) fn find_hop_limit(&self, hosts: &HostTable, route: Route, is_ipv4: bool) -> Option<u32> {
+        let options = &self.socket(hosts.get_host(route.source_host).tcp.find_connection(route)?).connection.options;
         Some(options.get(if is_ipv4 { TcpOption::Ttl } else { TcpOption::UnicastHops }))
     }
 
-    pub(crate) fn open_tcp_socket(&mut self, executor: &Executor, owner: IncarnationId, is_ipv6: bool) -> TcpSocketId {
-        self.create_tcp_socket(executor, owner, LocalAddress::wildcard(is_ipv6, false), Connection::new(Box::default()))
+    pub(crate) fn open_socket(
+        &mut self,
+        hosts: &mut HostTable,
+        executor: &Executor,
+        owner: IncarnationId,
+        is_ipv6: bool,
+    ) -> TcpSocketId {
+        self.create_socket(
+            hosts,
+            executor,
+            owner,
+            LocalAddress::wildcard(is_ipv6, false),
+            Connection::new(Box::default()),
+        )
     }
 
-    fn get_peer_address(&self, id: TcpSocketId) -> SocketAddr {
-        let socket = self.tcp.socket(id);
-        self.to_socket_address(socket.route.destination, socket.local.is_ipv6)
+    fn get_peer_address(&self, addresses: &AddressTable, id: TcpSocketId) -> SocketAddr {
+        let socket = self.socket(id);
+        addresses.to_socket_address(socket.route.destination, socket.local.is_ipv6)
     }
 
+    pub(crate) fn get_local_address(&self, addresses: &AddressTable, id: TcpSocketId) -> SocketAddr {
+        let socket = self.socket(id);
+        addresses.get_bound_address(socket.local, socket.route.source.port)
+    }
+
+    pub(crate) fn get_tcp_peer_address(&self, addresses: &AddressTable, id: TcpSocketId) -> Result<SocketAddr, Errno> {
+        if self.socket(id).connection.has_peer() {
+            Ok(self.get_peer_address(addresses, id))
+        } else {
+            Err(Errno::NotConnected)
+        }
+    }
+
+    pub(crate) fn get_tcp_readiness(&self, hosts: &HostTable, id: TcpSocketId) -> TcpReadiness {
+        let mut readiness = self.socket(id).connection.get_readiness();
+        readiness.is_assumed_readable = readiness.is_assumed_readable && !self.awaits_loopback_segment(hosts, id);
+        readiness
+    }
+
+    pub(crate) fn poll_readiness(
+        &mut self,
+        hosts: &HostTable,
+        executor: &mut Executor,
+        id: TcpSocketId,
+        waker: &Waker,
+        is_expected: impl FnOnce(TcpReadiness) -> bool,
+    ) -> Poll<io::Result<TcpReadiness>> {
+        let readiness = self.get_tcp_readiness(hosts, id);
+        let socket = self.socket_mut(id);
+        if is_expected(readiness) {
+            return executor.poll_budget(waker).map(|()| Ok(readiness));
+        }
+        // Every end of a handshake wakes the writers.
+        if !socket.connection.is_connecting() && executor.waker_key.has_direction(false) {
+            socket.readers.register(executor, waker);
+        }
+        if socket.connection.is_connecting() || executor.waker_key.has_direction(true) {
+            socket.writers.register(executor, waker);
+        }
+        Poll::Pending
+    }
+}
+
+impl Network {
     #[inline]
     pub(crate) fn read_tcp_socket(
         &mut self,
@@ -156,7 +218,7 @@ impl Network {
     ) -> Result<usize, Errno> {
         let total_length = get_total_length(buffers);
         self.tcp.record_loopback_send(timeline, id);
-        self.enable_aggregation(id, total_length);
+        self.tcp.enable_aggregation(&self.hosts, &mut self.links, id, total_length);
         self.update_connection(timeline, executor, id, |connection, effects| {
             connection.write(buffers, total_length, effects)
         })
@@ -176,18 +238,9 @@ impl Network {
             return Poll::Pending;
         };
         ready!(executor.poll_budget(waker));
-        self.acquire_descriptor(executor, owner)?;
+        self.hosts.acquire_descriptor(executor, owner)?;
         self.tcp.listener_mut(id).accept_queue.pop_front();
-        Poll::Ready(Ok((accepted_id, self.get_peer_address(accepted_id))))
-    }
-
-    pub(crate) fn get_tcp_local_address(&self, id: TcpSocketId) -> SocketAddr {
-        let socket = self.tcp.socket(id);
-        self.addresses.get_bound_address(socket.local, socket.route.source.port)
-    }
-
-    pub(crate) fn get_tcp_peer_address(&self, id: TcpSocketId) -> Result<SocketAddr, Errno> {
-        if self.tcp.socket(id).connection.has_peer() { Ok(self.get_peer_address(id)) } else { Err(Errno::NotConnected) }
+        Poll::Ready(Ok((accepted_id, self.tcp.get_peer_address(&self.addresses, accepted_id))))
     }
 
     pub(crate) fn set_tcp_option(
@@ -200,7 +253,7 @@ impl Network {
     ) -> Result<(), Errno> {
         if matches!(option, TcpOption::ReceiveBufferSize | TcpOption::SendBufferSize) {
             let host = self.tcp.socket(id).route.source_host;
-            value = self.limit_buffer_size(host, option == TcpOption::SendBufferSize, value);
+            value = self.hosts.limit_buffer_size(host, option == TcpOption::SendBufferSize, value);
         }
         let socket = self.tcp.socket_mut(id);
         match option {
@@ -215,34 +268,6 @@ impl Network {
         self.update_connection(timeline, executor, id, |connection, effects| {
             connection.set_option(option, value, effects)
         })
-    }
-
-    pub(crate) fn get_tcp_readiness(&self, id: TcpSocketId) -> TcpReadiness {
-        let mut readiness = self.tcp.socket(id).connection.get_readiness();
-        readiness.is_assumed_readable = readiness.is_assumed_readable && !self.awaits_loopback_segment(id);
-        readiness
-    }
-
-    pub(crate) fn poll_tcp_readiness(
-        &mut self,
-        executor: &mut Executor,
-        id: TcpSocketId,
-        waker: &Waker,
-        is_expected: impl FnOnce(TcpReadiness) -> bool,
-    ) -> Poll<io::Result<TcpReadiness>> {
-        let readiness = self.get_tcp_readiness(id);
-        let socket = self.tcp.socket_mut(id);
-        if is_expected(readiness) {
-            return executor.poll_budget(waker).map(|()| Ok(readiness));
-        }
-        // Every end of a handshake wakes the writers.
-        if !socket.connection.is_connecting() && executor.waker_key.has_direction(false) {
-            socket.readers.register(executor, waker);
-        }
-        if socket.connection.is_connecting() || executor.waker_key.has_direction(true) {
-            socket.writers.register(executor, waker);
-        }
-        Poll::Pending
     }
 
     pub(crate) fn write_corked_tcp_socket(

@@ -7,6 +7,7 @@ use super::SocketId;
 use super::options::SocketOption;
 use crate::executor::Executor;
 use crate::network::Network;
+use crate::network::address::AddressTable;
 use crate::network::errno::Errno;
 use crate::network::packet::{Packet, PacketHeader, PacketMode};
 use crate::network::transit::record_drop;
@@ -68,6 +69,14 @@ impl Memberships {
     }
 }
 
+impl AddressTable {
+    /// As in Linux, the source address selects the interface.
+    fn get_group(&self, header: &PacketHeader) -> Group {
+        let is_on_loopback = self.get_ip(header.source_address).is_loopback();
+        Group { address: header.destination_address, is_on_loopback }
+    }
+}
+
 impl Network {
     /// Joins or leaves `group`.
     pub(crate) fn set_multicast_membership(
@@ -98,18 +107,12 @@ impl Network {
         };
         let group = Group { address: self.addresses.intern_address(timeline, group).id, is_on_loopback };
         if !is_on_loopback {
-            let name = &self.hosts[host.0 as usize].name;
+            let name = &self.hosts.states[host.0 as usize].name;
             self.exchange.record_conflict(|| {
                 format!("{name} joined the multicast group {}", self.addresses.get_ip(group.address))
             });
         }
         self.udp.memberships.set_membership((group, host, socket), is_member)
-    }
-
-    /// As in Linux, the source address selects the interface.
-    fn get_group(&self, header: &PacketHeader) -> Group {
-        let is_on_loopback = self.addresses.get_ip(header.source_address).is_loopback();
-        Group { address: header.destination_address, is_on_loopback }
     }
 
     #[cold]
@@ -120,7 +123,7 @@ impl Network {
         header: PacketHeader,
         payload: &[u8],
     ) {
-        let (udp, group, sender) = (&self.udp, self.get_group(&header), header.source_host);
+        let (udp, group, sender) = (&self.udp, self.addresses.get_group(&header), header.source_host);
         let ip = self.addresses.get_ip(group.address);
         let mut hosts: Vec<HostId> = if group.is_on_loopback {
             vec![sender]
@@ -133,10 +136,10 @@ impl Network {
             let members = udp.memberships.list_members(group, HostId(0)..=HostId::NONE);
             members.filter(|&host| if host == sender { reaches_sender } else { reaches_others }).collect()
         } else {
-            self.list_hosts().collect()
+            self.hosts.list_hosts().collect()
         };
         hosts.dedup();
-        hosts.retain(|&host| self.find_host_gateway(host) == self.find_host_gateway(sender));
+        hosts.retain(|&host| self.hosts.find_host_gateway(host) == self.hosts.find_host_gateway(sender));
         let mode =
             if header.mode == PacketMode::DontFragment { PacketMode::DontFragmentGroup } else { PacketMode::Group };
         for destination_host in hosts {
@@ -146,10 +149,10 @@ impl Network {
 
     /// Once any socket of the host has joined a group, every socket on the port receives it (`IP_MULTICAST_ALL`).
     pub(super) fn receive_group_datagram(&mut self, timeline: &mut Timeline, executor: &mut Executor, packet: &Packet) {
-        let (group, host) = (self.get_group(packet), packet.destination_host);
+        let (group, host) = (self.addresses.get_group(packet), packet.destination_host);
         let is_member = !self.addresses.get_ip(group.address).is_multicast()
             || self.udp.memberships.list_members(group, host..=host).next().is_some();
-        let sockets: Vec<SocketId> = self.list_accepting_sockets(packet).collect();
+        let sockets: Vec<SocketId> = self.udp.list_accepting_sockets(&self.hosts, &self.addresses, packet).collect();
         if !is_member || sockets.is_empty() {
             return record_drop(timeline, packet, DropReason::PortClosed);
         }
@@ -166,8 +169,10 @@ impl Network {
         slot_index: u32,
         packet: Packet,
     ) {
-        let socket =
-            self.list_accepting_sockets(&packet).find(|&socket| self.udp.socket(socket).slot_index == slot_index);
+        let socket = self
+            .udp
+            .list_accepting_sockets(&self.hosts, &self.addresses, &packet)
+            .find(|&socket| self.udp.socket(socket).slot_index == slot_index);
         if let Some(socket) = socket {
             self.enqueue_datagram(timeline, executor, socket, packet);
         } else {

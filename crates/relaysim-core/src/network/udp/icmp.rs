@@ -24,7 +24,7 @@ impl Network {
     /// The error is addressed to the datagram's sender, so that a later incarnation never receives it.
     pub(super) fn reject_datagram(&mut self, timeline: &mut Timeline, header: &PacketHeader) {
         let Network { udp, addresses, .. } = &*self;
-        let sockets = self.list_bound_sockets(header);
+        let sockets = self.hosts.list_bound_sockets(header);
         let is_bound =
             sockets.iter().any(|&socket| udp.socket(socket).local.accepts(header.destination_address, addresses));
         record_drop(timeline, header, if is_bound { DropReason::WrongSource } else { DropReason::PortClosed });
@@ -38,7 +38,7 @@ impl Network {
     fn take_error_token(&mut self, timeline: &Timeline, host: HostId, peer: AddressId) -> bool {
         let is_ipv4 = self.addresses.get_ip(peer).is_ipv4();
         let interval_ns = if is_ipv4 { IPV4_ERROR_INTERVAL_NS } else { IPV6_ERROR_INTERVAL_NS };
-        let (now_ns, limits) = (timeline.clock.now_ns(), &mut self.get_host_mut(host).udp.icmp_limits);
+        let (now_ns, limits) = (timeline.clock.now_ns(), &mut self.hosts.get_host_mut(host).udp.icmp_limits);
         sweep_if_full(limits, |_, full_time_ns| *full_time_ns > now_ns);
         let full_time_ns = limits.entry(peer).or_default();
         let has_token = *full_time_ns <= now_ns + (ERROR_BURST_COUNT - 1) * interval_ns;
@@ -57,7 +57,7 @@ impl Network {
     ) {
         match self.find_receiving_socket(header, &[]) {
             Some(socket) if self.udp.socket(socket).connection.is_some() => {
-                self.record_delivery(timeline, executor, header);
+                self.hosts.record_delivery(timeline, executor, header);
                 let state = self.udp.socket_mut(socket);
                 (state.pending_error, state.has_error_readiness) = (Some(Errno::ConnectionRefused), true);
                 state.readers.wake_all(executor);

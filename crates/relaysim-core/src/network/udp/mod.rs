@@ -31,6 +31,7 @@ use super::packet::{Packet, PacketMode, PacketQueue};
 use super::route::Route;
 use super::transit::record_drop;
 use crate::executor::{Executor, IncarnationId, TaskWaits, WaiterList};
+use crate::network::host::HostTable;
 use crate::timeline::Timeline;
 use relaysim_model::{AddressId, DropReason, Endpoint, HostId};
 use relaysim_prefetch::{PREDICTION_BATCH_LENGTH, prefetch_lines};
@@ -267,18 +268,21 @@ impl UdpTable {
             self.prefetch_socket(socket);
         }
     }
-}
 
-impl Network {
-    pub(crate) fn create_udp_socket(&mut self, executor: &Executor, is_ipv6: bool) -> Result<SocketId, Errno> {
+    pub(crate) fn create_socket(
+        &mut self,
+        hosts: &mut HostTable,
+        executor: &Executor,
+        is_ipv6: bool,
+    ) -> Result<SocketId, Errno> {
         let owner = executor.get_current_incarnation();
         let incarnation = executor.get_incarnation(owner);
         if !incarnation.is_alive {
             return Err(Errno::AddressNotAvailable);
         }
-        self.acquire_descriptor(executor, owner)?;
-        let slot = self.hosts[incarnation.host.0 as usize].udp.sockets.vacant_entry();
-        let socket = self.udp.insert_socket(SocketState {
+        hosts.acquire_descriptor(executor, owner)?;
+        let slot = hosts.states[incarnation.host.0 as usize].udp.sockets.vacant_entry();
+        let socket = self.insert_socket(SocketState {
             queue: PacketQueue::default(),
             readers: WaiterList::default(),
             queued_size: 0,
@@ -307,21 +311,21 @@ impl Network {
         Ok(*slot.insert(socket))
     }
 
-    pub(super) fn close_udp_sockets(&mut self, executor: &mut Executor, host: HostId) {
-        for socket in Vec::from_iter(self.get_host(host).udp.sockets.iter().map(|(_, &socket)| socket)) {
-            self.close_udp_socket(executor, socket);
+    pub(super) fn close_sockets(&mut self, hosts: &mut HostTable, executor: &mut Executor, host: HostId) {
+        for socket in Vec::from_iter(hosts.get_host(host).udp.sockets.iter().map(|(_, &socket)| socket)) {
+            self.close_socket(hosts, executor, socket);
         }
     }
 
-    pub(crate) fn close_udp_socket(&mut self, executor: &mut Executor, socket: SocketId) {
-        self.release_udp_port(socket);
-        let udp = &mut self.udp;
+    pub(crate) fn close_socket(&mut self, hosts: &mut HostTable, executor: &mut Executor, socket: SocketId) {
+        self.release_port(hosts, socket);
+        let udp = self;
         let state = &mut udp.sockets[socket.0 as usize];
         udp.free_sockets.push(socket);
         state.queue = PacketQueue::default();
         state.readers.wake_all(executor);
         state.owner = IncarnationId::NONE;
-        self.hosts[state.host.0 as usize].udp.sockets.remove(state.slot_index as usize);
+        hosts.states[state.host.0 as usize].udp.sockets.remove(state.slot_index as usize);
         if let Some(mut buffer) = state.send_buffer.take() {
             buffer.writers.wake_all(executor);
         }
@@ -329,7 +333,9 @@ impl Network {
         udp.drop_histories.remove(&socket);
         udp.memberships.remove_socket(socket);
     }
+}
 
+impl Network {
     /// Counts a datagram that the current poll sends over loopback. Returns whether that poll alone has filled its buffer.
     ///
     /// Linux delivers it inside the system call, so a reader on the sender's thread cannot make room in between.
@@ -358,13 +364,13 @@ impl Network {
         }
         let mut sockets = SmallVec::<[_; PREDICTION_BATCH_LENGTH]>::new();
         for packet in packets {
-            let interface = self.get_interface(packet.destination_host);
+            let interface = self.hosts.get_interface(packet.destination_host);
             // A gateway has yet to translate the port.
             let socket = if interface.gateway.is_some() {
                 self.nat.prefetch_mapping(interface.recent_mapping);
                 interface.primary_udp_binding.map(|(_, socket)| socket)
             } else {
-                self.list_bound_sockets(packet).first().copied()
+                self.hosts.list_bound_sockets(packet).first().copied()
             };
             if let Some(socket) = socket {
                 udp.prefetch_socket(socket);
@@ -378,8 +384,8 @@ impl Network {
 
     #[inline(always)]
     pub(super) fn receive_datagram(&mut self, timeline: &mut Timeline, executor: &mut Executor, packet: Packet) {
-        match *self.list_bound_sockets(&packet) {
-            [socket] if !packet.is_group() && self.accepts_datagram(socket, &packet) => {
+        match *self.hosts.list_bound_sockets(&packet) {
+            [socket] if !packet.is_group() && self.udp.accepts_datagram(&self.addresses, socket, &packet) => {
                 self.enqueue_datagram(timeline, executor, socket, packet);
             }
             _ => self.demultiplex_datagram(timeline, executor, packet),
@@ -419,7 +425,7 @@ impl Network {
             let addresses = packet.get_addresses();
             state.readers.get_first_task().inspect(|task| block_logs.record_packet(task.index(), addresses));
         }
-        self.record_delivery(timeline, executor, &packet);
+        self.hosts.record_delivery(timeline, executor, &packet);
         let state = self.udp.socket_mut(socket);
         state.queued_size = state.queued_size.wrapping_add(get_charged_size(packet.length));
         state.has_read_readiness = true;

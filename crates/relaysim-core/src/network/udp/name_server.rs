@@ -76,7 +76,7 @@ impl Network {
         let is_query = timeline.is_std_virtualized && destination == SERVER_ENDPOINT;
         let Some(query) = is_query.then(|| Query::parse(packet.payload())).flatten() else { return false };
         let (delay_ns, answer) = self.start_lookup(timeline, packet.source_host, &query.name);
-        let ttls = self.list_ttls(timeline.clock.now_ns(), packet.source_host, &query.name);
+        let ttls = self.resolver.list_ttls(&self.hosts, timeline.clock.now_ns(), packet.source_host, &query.name);
         let event = NetworkEvent::NameResponse(**packet, query.encode_response(answer.as_deref(), ttls).into());
         self.schedule_network_event(timeline, timeline.clock.now_ns() + delay_ns.max(1), event);
         true

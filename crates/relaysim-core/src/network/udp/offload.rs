@@ -1,9 +1,9 @@
 //! Receive offload (`UDP_GRO`), and which hosts offer offload to the crates that probe for it.
 
-use super::SocketId;
 use super::options::SocketOption;
 use super::send::MAX_IPV4_PAYLOAD_LENGTH;
-use crate::network::Network;
+use super::{SocketId, UdpTable};
+use crate::network::host::HostTable;
 use crate::network::packet::{PacketHeader, PacketQueue};
 use crate::rng::Rng;
 use relaysim_model::HostId;
@@ -35,7 +35,7 @@ pub(super) fn count_coalesced_datagrams(queue: &PacketQueue) -> usize {
     coalesced.count().max(1)
 }
 
-impl Network {
+impl HostTable {
     fn draw_offload(&self, host: HostId, name: &str) -> bool {
         Rng::from_name(self.get_interface(host).link_key, name).draw_bool(0.5)
     }
@@ -51,9 +51,18 @@ impl Network {
         }
     }
 
-    pub(crate) fn probe_udp_offload(&mut self, socket: SocketId, option: SocketOption) -> bool {
-        let host = self.udp.socket(socket).host;
-        let policy = &mut self.get_host_mut(host).udp.offload;
+    pub(crate) fn set_udp_offload(&mut self, pattern: &str, is_available: bool) -> Result<(), String> {
+        for host in self.match_hosts(pattern)? {
+            self.get_host_mut(host).udp.offload.is_available = Some(is_available);
+        }
+        Ok(())
+    }
+}
+
+impl UdpTable {
+    pub(crate) fn probe_offload(&self, hosts: &mut HostTable, socket: SocketId, option: SocketOption) -> bool {
+        let host = self.socket(socket).host;
+        let policy = &mut hosts.get_host_mut(host).udp.offload;
         match policy.is_available {
             Some(is_available) => is_available,
             None if option == SocketOption::ReceiveOffload => policy
@@ -61,14 +70,7 @@ impl Network {
                 .checked_sub(1)
                 .inspect(|&count| policy.remaining_socket_count = count)
                 .is_some(),
-            None => self.draw_offload(host, "udp/gso"),
+            None => hosts.draw_offload(host, "udp/gso"),
         }
-    }
-
-    pub(crate) fn set_udp_offload(&mut self, pattern: &str, is_available: bool) -> Result<(), String> {
-        for host in self.match_hosts(pattern)? {
-            self.get_host_mut(host).udp.offload.is_available = Some(is_available);
-        }
-        Ok(())
     }
 }

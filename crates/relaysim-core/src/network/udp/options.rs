@@ -4,6 +4,7 @@ use super::{SocketId, UdpTable};
 use crate::network::Network;
 use crate::network::binding::{Device, LocalAddress};
 use crate::network::errno::Errno;
+use crate::network::host::HostTable;
 use crate::network::packet::PacketMode;
 use relaysim_model::HostId;
 use std::fmt::Debug;
@@ -164,15 +165,22 @@ impl UdpTable {
         }
         Ok(self.get_option(socket, option))
     }
+
+    pub(crate) fn bind_device(&mut self, hosts: &mut HostTable, socket: SocketId, device: Option<Device>) {
+        let state = self.socket(socket);
+        self.set_addresses(hosts, socket, LocalAddress { device, ..state.local }, state.connection);
+    }
+}
+
+impl HostTable {
+    /// Applies the `rmem_max` or `wmem_max` of `host` to the `value` of `SO_RCVBUF` or `SO_SNDBUF`.
+    pub(in crate::network) fn limit_buffer_size(&self, host: HostId, is_send_buffer: bool, value: u32) -> u32 {
+        let limits = self.states.get(host.0 as usize).and_then(|host| host.buffer_size_limits);
+        value.min(limits.map_or(DEFAULT_BUFFER_SIZE_LIMIT, |limits| limits[usize::from(is_send_buffer)]))
+    }
 }
 
 impl Network {
-    /// Applies the `rmem_max` or `wmem_max` of `host` to the `value` of `SO_RCVBUF` or `SO_SNDBUF`.
-    pub(in crate::network) fn limit_buffer_size(&self, host: HostId, is_send_buffer: bool, value: u32) -> u32 {
-        let limits = self.hosts.get(host.0 as usize).and_then(|host| host.buffer_size_limits);
-        value.min(limits.map_or(DEFAULT_BUFFER_SIZE_LIMIT, |limits| limits[usize::from(is_send_buffer)]))
-    }
-
     pub(crate) fn set_udp_option(
         &mut self,
         socket: SocketId,
@@ -180,19 +188,18 @@ impl Network {
         mut value: u32,
     ) -> Result<(), Errno> {
         if matches!(option, SocketOption::ReceiveBufferSize | SocketOption::SendBufferSize) {
-            value = self.limit_buffer_size(self.udp.socket(socket).host, option == SocketOption::SendBufferSize, value);
+            value = self.hosts.limit_buffer_size(
+                self.udp.socket(socket).host,
+                option == SocketOption::SendBufferSize,
+                value,
+            );
         }
         if matches!(option, SocketOption::Ttl | SocketOption::UnicastHops) {
             self.register_hop_limit(value);
         }
         if matches!(option, SocketOption::ReuseAddress | SocketOption::ReusePort) {
-            self.set_udp_reuse_option(socket, option, value != 0);
+            self.udp.set_reuse_option(&mut self.hosts, socket, option, value != 0);
         }
         self.udp.set_option(socket, option, value)
-    }
-
-    pub(crate) fn bind_udp_device(&mut self, socket: SocketId, device: Option<Device>) {
-        let state = self.udp.socket(socket);
-        self.set_udp_addresses(socket, LocalAddress { device, ..state.local }, state.connection);
     }
 }

@@ -7,6 +7,7 @@ use super::SocketId;
 use crate::network::Network;
 use crate::network::errno::Errno;
 use crate::network::faults::PacketEnd;
+use crate::network::host::HostTable;
 use crate::network::packet::PacketHeader;
 use crate::network::route::Route;
 use crate::network::sweep::sweep_if_full;
@@ -19,6 +20,19 @@ const DISCOVERY_LIFETIME_NS: u64 = 600_000_000_000;
 
 /// For each destination, when the latest "packet too big" error arrives, and its MTU.
 pub(super) type Discoveries = FxHashMap<AddressId, (u64, u16)>;
+
+impl HostTable {
+    fn find_learned_mtu(&self, now_ns: u64, route: Route) -> Option<u16> {
+        let &(arrival_ns, mtu) =
+            self.get_host(route.source_host).udp.mtu_discoveries.get(&route.destination.address)?;
+        (arrival_ns..arrival_ns + DISCOVERY_LIFETIME_NS).contains(&now_ns).then_some(mtu)
+    }
+
+    /// Forgets the MTUs that `host`, which has lost power, has learned.
+    pub(crate) fn discard_learned_mtus(&mut self, host: HostId) {
+        self.get_host_mut(host).udp.mtu_discoveries.clear();
+    }
+}
 
 impl Network {
     /// Fails if the sender knows that a datagram of `length` bytes does not fit `route`.
@@ -41,7 +55,7 @@ impl Network {
 
     #[inline(never)]
     fn discover_path_mtu(&mut self, now_ns: u64, route: Route, size: u32, is_probe: bool) -> Result<(), Errno> {
-        if !is_probe && self.find_learned_mtu(now_ns, route).is_some_and(|mtu| size > u32::from(mtu)) {
+        if !is_probe && self.hosts.find_learned_mtu(now_ns, route).is_some_and(|mtu| size > u32::from(mtu)) {
             return Err(Errno::MessageTooLong);
         }
         let Some(header) = self.create_routed_header(Protocol::Udp, route, now_ns) else { return Ok(()) };
@@ -54,7 +68,7 @@ impl Network {
         // A path that drops fragments also drops the error.
         if !link.drops_fragments {
             let arrival_ns = now_ns + self.get_latency_ns(&header, PacketEnd::Source);
-            let discoveries = &mut self.get_host_mut(route.source_host).udp.mtu_discoveries;
+            let discoveries = &mut self.hosts.get_host_mut(route.source_host).udp.mtu_discoveries;
             sweep_if_full(discoveries, |_, (arrival_ns, _)| *arrival_ns + DISCOVERY_LIFETIME_NS > now_ns);
             let discovery = discoveries.entry(route.destination.address).or_default();
             if discovery.0 <= now_ns {
@@ -62,17 +76,6 @@ impl Network {
             }
         }
         Ok(())
-    }
-
-    fn find_learned_mtu(&self, now_ns: u64, route: Route) -> Option<u16> {
-        let &(arrival_ns, mtu) =
-            self.get_host(route.source_host).udp.mtu_discoveries.get(&route.destination.address)?;
-        (arrival_ns..arrival_ns + DISCOVERY_LIFETIME_NS).contains(&now_ns).then_some(mtu)
-    }
-
-    /// Forgets the MTUs that `host`, which has lost power, has learned.
-    pub(crate) fn discard_learned_mtus(&mut self, host: HostId) {
-        self.get_host_mut(host).udp.mtu_discoveries.clear();
     }
 
     /// `IP_MTU`.
@@ -84,6 +87,6 @@ impl Network {
         let header = self.create_routed_header(Protocol::Udp, route, now_ns);
         let link = header.map(|header| self.find_packet_link(&header, PacketEnd::Source).0);
         let mtu = link.and_then(|link| self.links.get_model(link).mtu).unwrap_or(ETHERNET_MTU);
-        Ok(self.find_learned_mtu(now_ns, route).unwrap_or(mtu.max(ETHERNET_MTU)))
+        Ok(self.hosts.find_learned_mtu(now_ns, route).unwrap_or(mtu.max(ETHERNET_MTU)))
     }
 }

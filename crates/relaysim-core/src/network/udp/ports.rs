@@ -4,8 +4,10 @@ use super::options::SocketOption;
 use super::{Connection, SocketId, SocketState, UdpTable};
 use crate::executor::Executor;
 use crate::network::Network;
+use crate::network::address::AddressTable;
 use crate::network::binding::{LocalAddress, PortTable};
 use crate::network::errno::Errno;
+use crate::network::host::HostTable;
 use crate::network::packet::PacketHeader;
 use crate::network::port_search::PortRequest;
 use crate::rng::Rng;
@@ -96,53 +98,60 @@ impl UdpPorts {
     }
 }
 
-impl Network {
-    pub(super) fn bind_udp_socket(
+impl UdpTable {
+    pub(super) fn bind_socket(
         &mut self,
+        hosts: &mut HostTable,
         executor: &mut Executor,
         socket: SocketId,
         local: LocalAddress,
         requested_port: u16,
     ) -> Result<(), Errno> {
-        let &SocketState { owner, host, reuse_options, .. } = self.udp.socket(socket);
+        let &SocketState { owner, host, reuse_options, .. } = self.socket(socket);
         let reuse_options = reuse_options.map(|is_enabled| is_enabled && requested_port != 0);
-        let is_free = |network: &Self, port| {
-            let ports = &network.get_host(host).udp.ports;
+        let is_free = |table: &HostTable, port| {
+            let ports = &table.get_host(host).udp.ports;
             let is_compatible = |other: &SocketState| {
                 (0..2).any(|index| reuse_options[index] && other.reuse_options[index]) || !local.overlaps(other.local)
             };
             ports.is_shared_by_all(port, reuse_options)
-                || ports.sockets.get_sockets(port).iter().all(|&other| is_compatible(network.udp.socket(other)))
+                || ports.sockets.get_sockets(port).iter().all(|&other| is_compatible(self.socket(other)))
         };
-        let port = self
+        let port = hosts
             .choose_port(executor, owner, PortRequest::UdpBind(local), requested_port, is_free)
             .ok_or(Errno::AddressInUse)?;
-        let state = self.udp.socket_mut(socket);
+        let state = self.socket_mut(socket);
         (state.local, state.local_port, state.has_automatic_port) = (local, port, requested_port == 0);
-        let ports = &mut self.hosts[host.0 as usize].udp.ports;
-        ports.insert_socket(&self.udp, socket);
-        let primary_binding = &mut self.interfaces[host.0 as usize].primary_udp_binding;
+        let ports = &mut hosts.states[host.0 as usize].udp.ports;
+        ports.insert_socket(self, socket);
+        let primary_binding = &mut hosts.interfaces[host.0 as usize].primary_udp_binding;
         primary_binding.take_if(|(primary_port, _)| primary_port.get() == port);
         if ports.sockets.get_sockets(port).len() == 1 && primary_binding.is_none() {
             *primary_binding = NonZeroU16::new(port).zip(Some(socket));
         }
-        self.join_steered_group(socket);
+        self.join_steered_group(hosts, socket);
         Ok(())
     }
 
-    pub(super) fn release_udp_port(&mut self, socket: SocketId) {
-        self.leave_steered_group(socket);
-        let state = self.udp.socket_mut(socket);
-        let host = &mut self.hosts[state.host.0 as usize];
+    pub(super) fn release_port(&mut self, hosts: &mut HostTable, socket: SocketId) {
+        self.leave_steered_group(hosts, socket);
+        let state = self.socket_mut(socket);
+        let host = &mut hosts.states[state.host.0 as usize];
         host.udp.ports.remove_socket(socket, state);
         host.port_search.release_port(std::mem::take(&mut state.local_port));
-        self.interfaces[state.host.0 as usize].primary_udp_binding.take_if(|(_, primary)| *primary == socket);
+        hosts.interfaces[state.host.0 as usize].primary_udp_binding.take_if(|(_, primary)| *primary == socket);
     }
 
     /// Sets the peer of a socket, and the addresses on which it receives.
-    pub(super) fn set_udp_addresses(&mut self, socket: SocketId, local: LocalAddress, connection: Option<Connection>) {
-        let state = self.udp.socket_mut(socket);
-        let host = &mut self.hosts[state.host.0 as usize];
+    pub(super) fn set_addresses(
+        &mut self,
+        hosts: &mut HostTable,
+        socket: SocketId,
+        local: LocalAddress,
+        connection: Option<Connection>,
+    ) {
+        let state = self.socket_mut(socket);
+        let host = &mut hosts.states[state.host.0 as usize];
         let is_moved = [state.connection, connection].iter().any(Option::is_some);
         let mut shared = host.udp.ports.shared_ports.get_mut(&state.local_port).filter(|_| is_moved);
         shared.iter_mut().for_each(|shared| shared.remove_socket(socket, state));
@@ -152,14 +161,40 @@ impl Network {
     }
 
     /// Sets `SO_REUSEADDR` or `SO_REUSEPORT`.
-    pub(super) fn set_udp_reuse_option(&mut self, socket: SocketId, option: SocketOption, is_enabled: bool) {
-        let state = self.udp.socket_mut(socket);
-        let mut shared = self.hosts[state.host.0 as usize].udp.ports.shared_ports.get_mut(&state.local_port);
+    pub(super) fn set_reuse_option(
+        &mut self,
+        hosts: &mut HostTable,
+        socket: SocketId,
+        option: SocketOption,
+        is_enabled: bool,
+    ) {
+        let state = self.socket_mut(socket);
+        let mut shared = hosts.states[state.host.0 as usize].udp.ports.shared_ports.get_mut(&state.local_port);
         shared.iter_mut().for_each(|shared| shared.count_socket(state, -1));
         state.reuse_options[usize::from(option == SocketOption::ReusePort)] = is_enabled;
         shared.iter_mut().for_each(|shared| shared.count_socket(state, 1));
     }
 
+    #[inline(always)]
+    pub(super) fn accepts_datagram(&self, addresses: &AddressTable, socket: SocketId, header: &PacketHeader) -> bool {
+        let state = self.socket(socket);
+        state.local.accepts(header.destination_address, addresses)
+            && state.local.accepts_device(header.source_address, header.destination_address, addresses)
+            && state.connection.is_none_or(|connection| connection.destination == header.source())
+    }
+
+    pub(super) fn list_accepting_sockets(
+        &self,
+        hosts: &HostTable,
+        addresses: &AddressTable,
+        header: &PacketHeader,
+    ) -> impl Iterator<Item = SocketId> {
+        let sockets = hosts.list_candidate_sockets(header).into_iter().flatten();
+        sockets.copied().filter(move |&socket| self.accepts_datagram(addresses, socket, header))
+    }
+}
+
+impl HostTable {
     /// Returns all sockets of the destination port of a datagram.
     #[inline(always)]
     pub(super) fn list_bound_sockets(&self, header: &PacketHeader) -> &[SocketId] {
@@ -169,28 +204,18 @@ impl Network {
         }
     }
 
-    #[inline(always)]
-    pub(super) fn accepts_datagram(&self, socket: SocketId, header: &PacketHeader) -> bool {
-        let state = self.udp.socket(socket);
-        state.local.accepts(header.destination_address, &self.addresses)
-            && state.local.accepts_device(header.source_address, header.destination_address, &self.addresses)
-            && state.connection.is_none_or(|connection| connection.destination == header.source())
-    }
-
     fn list_candidate_sockets(&self, header: &PacketHeader) -> [&[SocketId]; 2] {
         self.get_host(header.destination_host).udp.ports.list_candidates(header.destination_port, header.source())
     }
+}
 
-    pub(super) fn list_accepting_sockets(&self, header: &PacketHeader) -> impl Iterator<Item = SocketId> {
-        let sockets = self.list_candidate_sockets(header).into_iter().flatten();
-        sockets.copied().filter(move |&socket| self.accepts_datagram(socket, header))
-    }
-
+impl Network {
     /// Selects a connected socket, and then the most specific. Among equals: by program or flow with `SO_REUSEPORT`, or the newest.
     pub(super) fn find_receiving_socket(&self, header: &PacketHeader, payload: &[u8]) -> Option<SocketId> {
         let (mut group, mut max_specificity) = (SmallVec::<[SocketId; 64]>::new(), 0);
-        for sockets in self.list_candidate_sockets(header) {
-            for &socket in sockets.iter().filter(|&&socket| self.accepts_datagram(socket, header)) {
+        for sockets in self.hosts.list_candidate_sockets(header) {
+            for &socket in sockets.iter().filter(|&&socket| self.udp.accepts_datagram(&self.addresses, socket, header))
+            {
                 let specificity = self.udp.socket(socket).local.get_specificity();
                 if specificity > max_specificity {
                     group.clear();
@@ -203,7 +228,9 @@ impl Network {
             match group[..] {
                 [] => {}
                 [.., _, newest] if self.udp.socket(newest).reuse_options[1] => {
-                    if let Some(socket) = self.steer_datagram(newest, payload).filter(|socket| group.contains(socket)) {
+                    if let Some(socket) =
+                        self.udp.steer_datagram(&self.hosts, newest, payload).filter(|socket| group.contains(socket))
+                    {
                         return Some(socket);
                     }
                     let mut rng =

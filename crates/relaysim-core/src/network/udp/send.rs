@@ -7,6 +7,7 @@ use crate::executor::Executor;
 use crate::network::Network;
 use crate::network::address::is_broadcast;
 use crate::network::errno::Errno;
+use crate::network::host::HostTable;
 use crate::network::packet::{Packet, PacketHeader, PacketMode};
 use crate::network::route::Route;
 use crate::network::transit::record_drop;
@@ -42,6 +43,17 @@ impl UdpTable {
         }
         Ok(())
     }
+
+    #[cold]
+    fn bind_implicitly(
+        &mut self,
+        hosts: &mut HostTable,
+        executor: &mut Executor,
+        socket: SocketId,
+    ) -> Result<u16, Errno> {
+        self.bind_socket(hosts, executor, socket, self.socket(socket).local, 0).map_err(|_| Errno::WouldBlock)?;
+        Ok(self.socket(socket).local_port)
+    }
 }
 
 impl Network {
@@ -64,12 +76,15 @@ impl Network {
             Some(destination) => self.route_datagram(timeline, executor, socket, destination, source_ip, false)?,
             None => match self.udp.socket(socket) {
                 SocketState { local_port: 0, .. } => {
-                    return self.bind_implicitly(executor, socket).and(Err(Errno::DestinationRequired));
+                    return self
+                        .udp
+                        .bind_implicitly(&mut self.hosts, executor, socket)
+                        .and(Err(Errno::DestinationRequired));
                 }
                 // The device can have changed since `connect`.
                 &SocketState { connection: Some(connection), local, .. } if local.device.is_some() => {
                     cold_path();
-                    let peer = self.to_socket_address(connection.destination, local.is_ipv6);
+                    let peer = self.addresses.to_socket_address(connection.destination, local.is_ipv6);
                     self.route_datagram(timeline, executor, socket, peer, None, true)?
                 }
                 state => state.get_route().ok_or(Errno::DestinationRequired)?,
@@ -133,7 +148,7 @@ impl Network {
         (packet, payload_hash): (Packet, u64),
     ) {
         self.udp.sending_socket = Some(socket);
-        let addressing = self.address_packet(route.source_host, mode);
+        let addressing = self.hosts.address_packet(route.source_host, mode);
         let header =
             self.record_hashed_send(timeline, Protocol::Udp, route, addressing, [packet.payload(), &[]], payload_hash);
         let flow = executor.get_flow_key(route.destination_host, header.length);
@@ -160,13 +175,14 @@ impl Network {
     ) -> Result<Route, Errno> {
         let &SocketState { host, mut local, mut local_port, .. } = self.udp.socket(socket);
         if local_port == 0 {
-            local_port = self.bind_implicitly(executor, socket)?;
+            local_port = self.udp.bind_implicitly(&mut self.hosts, executor, socket)?;
         }
         if let Some(source_ip) = source_ip {
             let error =
                 if source_ip.to_canonical().is_ipv4() { Errno::NetworkUnreachable } else { Errno::InvalidArgument };
             let address = self
-                .resolve_local_address(timeline, host, source_ip, false, false)
+                .addresses
+                .resolve_local_address(&self.services, timeline, host, source_ip, false, false)
                 .ok()
                 .and_then(|source| source.address);
             local = local.with_address(address.ok_or(error)?, &self.addresses);
@@ -176,12 +192,6 @@ impl Network {
             self.udp.check_broadcast_permission(socket, destination)?;
         }
         Ok(route)
-    }
-
-    #[cold]
-    fn bind_implicitly(&mut self, executor: &mut Executor, socket: SocketId) -> Result<u16, Errno> {
-        self.bind_udp_socket(executor, socket, self.udp.socket(socket).local, 0).map_err(|_| Errno::WouldBlock)?;
-        Ok(self.udp.socket(socket).local_port)
     }
 
     /// The fast path of `send_datagram`. Returns false, and sends nothing, if it does not apply.
@@ -196,7 +206,9 @@ impl Network {
         payload: &[u8],
     ) -> bool {
         let state = self.udp.socket(socket);
-        let Some(route) = self.find_direct_route(state.host, state.local, state.local_port, ip, port) else {
+        let Some(route) =
+            self.addresses.find_direct_route(&self.hosts, state.host, state.local, state.local_port, ip, port)
+        else {
             cold_path();
             return false;
         };
