@@ -42,6 +42,9 @@ enum Command {
         /// The proxy's history
         #[arg(long = "history", value_name = "FILE")]
         history_path: PathBuf,
+        /// Start at the first submission through /clients/NAME instead
+        #[arg(long, value_name = "NAME")]
+        client: Option<String>,
     },
     /// Check the output of `relaysim trace --format json`, and count its events
     CheckTrace {
@@ -78,9 +81,9 @@ async fn execute_command(command: Command) -> Result<ExitCode> {
             servers.join_next().await.expect("clap requires a route")??;
             Ok(ExitCode::SUCCESS)
         }
-        Command::Timings { history_path } => {
+        Command::Timings { history_path, client } => {
             let evidence = Evidence { history: History::read_file(&history_path)?, ..Evidence::default() };
-            println!("{}", format_timings(&evidence)?);
+            println!("{}", format_timings(&evidence, client.as_deref())?);
             Ok(ExitCode::SUCCESS)
         }
         Command::CheckTrace { trace_path } => {

@@ -23,7 +23,7 @@ struct TimedExecution {
     is_failure: bool,
 }
 
-/// Times are seconds since the first submission.
+/// Times are seconds since the submission.
 #[derive(Clone, Copy)]
 struct Period {
     start: f64,
@@ -65,14 +65,18 @@ fn format_percentiles(values: impl Iterator<Item = f64>, percents: [usize; 3]) -
     percents.map(|percent| get_value(percent).map_or("-".into(), |value| format!("{value:.3} s"))).join("; ")
 }
 
-/// Returns a Markdown table of the timings of all campaigns in the history of `evidence`, without their canaries.
-pub fn format_timings(evidence: &Evidence) -> Result<String> {
+/// Returns a Markdown table of the timings in the history of `evidence`, without canaries. They start at the first
+/// submission of `client`, or of any client.
+pub fn format_timings(evidence: &Evidence, client: Option<&str>) -> Result<String> {
     let index = Index::new(evidence)?;
-    let (_, receipt) = evidence.history.list_submissions().next().context("the history has no submission")?;
+    let (_, receipt) = (evidence.history.list_submissions())
+        .find(|(request, _)| client.is_none() || request.client.as_deref() == client)
+        .context("the history has no such submission")?;
     let get_time = |entry_index| (index.timeline.get_time_ms(entry_index) as f64 - receipt.time_ms as f64) / 1e3;
     let result_sets = || index.result_sets.range(0..).map(|(_, result_set)| result_set);
     let executions = (result_sets().flat_map(|result_set| result_set.list_seeds()))
         .flat_map(|history| history.results.iter().filter_map(move |result| describe_execution(history, result)))
+        .filter(|execution| execution.send_index > receipt.index)
         .sorted_by_key(|execution| execution.send_index)
         .collect_vec();
     let duration = get_time(executions.last().context("the history has no execution")?.send_index);
@@ -116,8 +120,10 @@ pub fn format_timings(evidence: &Evidence) -> Result<String> {
         format!("{count}; {:.3} s; {}", total / count.max(1) as f64, format_percentiles(seconds, [50, 99, 100]))
     };
     let verdicts = result_sets().flat_map(|result_set| result_set.list_seeds());
-    let verdicts =
-        verdicts.filter_map(|history| history.results.iter().rev().find_map(SeedResult::get_possible_verdict));
+    let verdicts = verdicts.filter_map(|history| {
+        let results = history.results.iter().filter(|result| result.send_index > receipt.index);
+        results.rev().find_map(SeedResult::get_possible_verdict)
+    });
     let pairs = verdicts.filter_map(|verdict| Some([verdict.outcome.worker, verdict.compared_worker?])).collect_vec();
     let count_different = |get_key: fn(Name) -> &'static str| {
         pairs.iter().filter(|[first, second]| get_key(*first) != get_key(*second)).count()
@@ -158,7 +164,7 @@ mod tests {
     fn timings_count_each_execution_once() {
         let (mut evidence, mut index) = (Evidence::default(), 0);
         let mut add_call = |target: &str, seconds: u64, request, response| {
-            let request = json!({ "index": index, "method": "POST", "target": target, "body": request });
+            let request = json!({ "index": index, "method": "POST", "target": target, "client": format!("at-{seconds}"), "body": request });
             let response = json!({ "index": index + 1, "request_index": index, "time_ms": seconds * 1000, "status": 200, "body": response });
             for entry in [json!({ "request": request }), json!({ "response": response })] {
                 evidence.history.add_entry(serde_json::from_str(&entry.to_string()).unwrap()).unwrap();
@@ -197,8 +203,13 @@ mod tests {
             let response =
                 json!({ "leases": leases, "revoked_seeds": [], "is_name_taken": false, "lease_duration": duration });
             add_call("/api/exchange", seconds, request, response);
+            if sequence == 3 {
+                add_call("/api/campaigns", 110, json!({}), json!({}));
+            }
         }
-        let table = format_timings(&evidence).unwrap();
+        let table = format_timings(&evidence, Some("at-110")).unwrap();
+        assert!(table.contains("| 10.0 s, 4.00 times the limit |") && table.contains("| 1; 5.000 s;"), "{table}");
+        let table = format_timings(&evidence, None).unwrap();
         for expected in [
             "| 20.0 s, 2.67 times the limit |",
             "| 7.5 s = 15 s / 2.0 |",
