@@ -7,6 +7,7 @@
 #![forbid(unsafe_code)]
 
 mod campaign;
+mod diagnosis;
 mod error;
 mod ledger;
 
@@ -20,6 +21,7 @@ mod verified_build;
 mod worker;
 
 pub use campaign::{CampaignKey, CampaignRequest, CampaignSpec};
+pub use diagnosis::{DiagnosisHandler, DiagnosisId, DiagnosisUpdate};
 pub use error::{CampaignError, format_error};
 pub use ledger::{
     CampaignHistory, CampaignProgress, CampaignStatus, ExchangeCommit, HighWaterMark, Ledger, ObsoleteBundle, Removal,
@@ -30,8 +32,8 @@ pub use protocol::Coordinator;
 pub use relaysim_format::{SeedRange, SeedRangeError};
 pub use relaysim_runner::{VerificationRate, VerificationRateError};
 pub use relaysim_scheduler::{
-    CampaignId, CampaignState, LeasePolicy, QuarantinedWorker, ResultSetId, RunningSeed, VerdictMismatch,
-    WorkerActivity, WorkerStatus,
+    BACKGROUND_COMMAND_ID, BACKGROUND_DIVISOR, CampaignId, CampaignState, LeasePolicy, QuarantinedWorker, ResultSetId,
+    RunningSeed, VerdictMismatch, WorkerActivity, WorkerStatus,
 };
 pub use status_report::{CampaignFiles, format_mismatch};
 pub use store::Store;

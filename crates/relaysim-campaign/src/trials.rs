@@ -53,17 +53,29 @@ impl TrialRequest {
         let mut hasher = blake3::Hasher::new();
         self.trials.iter().for_each(|trial| _ = hasher.update(&trial.0));
         let digest = hasher.finalize();
+        let spec = CampaignSpec { trials_digest: Some(digest.to_string()), ..self.spec.clone() };
         Ok(CampaignRequest {
-            spec: CampaignSpec { trials_digest: Some(digest.to_string()), ..self.spec.clone() },
+            command_id: Some(xxhash_rust::xxh3::xxh3_64(digest.as_bytes()) as u32),
+            priority: self.priority,
+            ..CampaignRequest::for_trials(spec, seeds, self.hang_timeout)
+        })
+    }
+}
+
+impl CampaignRequest {
+    /// Creates the request of a hidden campaign, each of whose seeds runs once.
+    pub(crate) fn for_trials(spec: CampaignSpec, seeds: crate::SeedRange, hang_timeout: Duration) -> Self {
+        Self {
+            spec,
             seeds,
             verification_rate: VerificationRate { parts_per_million: 0 },
             is_fresh: true,
-            hang_timeout: self.hang_timeout,
+            hang_timeout,
             max_failure_count: None,
             known_failures: Default::default(),
             run_timeout: None,
-            command_id: Some(xxhash_rust::xxh3::xxh3_64(digest.as_bytes()) as u32),
-            priority: self.priority,
-        })
+            command_id: None,
+            priority: NonZeroU32::MIN,
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! The HTTP client of a farm, with failover between its coordinators. Every request is safe to repeat.
 
 mod connector;
+mod diagnosis;
 mod transport;
 
 pub use connector::{ClientSecurity, PLAIN_HTTP_VARIABLE};
@@ -45,6 +46,8 @@ pub struct FarmClient {
     restricts_token: bool,
     retry_timeout: Duration,
     max_retry_delay: Duration,
+    /// The path below which the requests about campaigns, trials and workers go.
+    api_prefix: Arc<str>,
 }
 
 impl FarmClient {
@@ -61,6 +64,7 @@ impl FarmClient {
             restricts_token: false,
             retry_timeout: Duration::MAX,
             max_retry_delay: MAX_RETRY_DELAY,
+            api_prefix: "/api".into(),
         })
     }
 
@@ -140,7 +144,8 @@ impl FarmClient {
     /// Starts a list of trials, whose build must be uploaded.
     pub async fn submit_trials(&self, request: &TrialRequest) -> Result<TrialResults, CampaignError> {
         let spec = request.to_campaign_request()?.spec;
-        Ok(TrialResults::new(self.clone(), &spec, self.submit_request("/api/trials", request).await?.campaign))
+        let response = self.submit_request(&format!("{}/trials", self.api_prefix), request).await?;
+        Ok(TrialResults::new(self.clone(), &spec, response.campaign))
     }
 
     async fn submit_request(&self, path: &str, body: &impl Serialize) -> Result<SubmissionResponse, CampaignError> {
@@ -161,12 +166,12 @@ impl FarmClient {
 
     /// Returns the workers of the last 24 hours.
     pub async fn list_workers(&self) -> Result<Vec<WorkerStatus>, CampaignError> {
-        self.get_json("/api/workers").await
+        self.get_json(&format!("{}/workers", self.api_prefix)).await
     }
 
     /// Returns the status of a campaign.
     pub async fn read_status(&self, id: CampaignId) -> Result<CampaignStatus, CampaignError> {
-        self.get_json(&format!("/api/campaigns/{}", id.0)).await
+        self.get_json(&format!("{}/campaigns/{}", self.api_prefix, id.0)).await
     }
 
     /// Returns the history before a campaign.
@@ -186,7 +191,7 @@ impl FarmClient {
         selection: VerdictSelection,
         cursor: VerdictCursor,
     ) -> Result<VerdictPage, CampaignError> {
-        let path = format!("/api/campaigns/{}/verdicts", id.0);
+        let path = format!("{}/campaigns/{}/verdicts", self.api_prefix, id.0);
         self.request_json(Method::GET, &path, |request| {
             request.query(&cursor).query(&api::SelectionQuery { selection })
         })
@@ -195,7 +200,7 @@ impl FarmClient {
 
     /// Stops a campaign if it is active, and returns its state afterwards.
     pub async fn cancel_campaign(&self, id: CampaignId) -> Result<CampaignProgress, CampaignError> {
-        self.request_json(Method::POST, &format!("/api/campaigns/{}/cancel", id.0), identity).await
+        self.request_json(Method::POST, &format!("{}/campaigns/{}/cancel", self.api_prefix, id.0), identity).await
     }
 
     /// Does a bounded part of the removal that `policy` describes. Call it until the result is complete.

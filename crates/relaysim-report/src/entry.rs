@@ -10,7 +10,7 @@ use serde_json::{Map, Value, json};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 /// One line of a trace.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum TraceEntry {
     /// An event of the simulator.
     Event(EventEntry),
@@ -19,7 +19,7 @@ pub enum TraceEntry {
 }
 
 /// An event, joined with the data that it refers to.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EventEntry {
     /// The index in the trace.
     pub index: u64,
@@ -34,7 +34,7 @@ pub struct EventEntry {
 }
 
 /// The fields of a packet's `Send` event.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PacketHeader {
     /// Virtual time of the `Send` event.
     pub send_time_ns: u64,

@@ -3,6 +3,7 @@
 
 mod campaign;
 mod cause;
+mod diagnosis;
 mod entry;
 mod explanation;
 mod history;
@@ -17,6 +18,10 @@ pub use campaign::{
 pub use campaign::{SeedValue, ValueBaseline, ValueReport, ValueStatistics};
 use campaign::{format_number, format_rate};
 pub use cause::CauseKey;
+pub use diagnosis::{
+    Diagnosis, DiagnosisLink, DiagnosisReport, DiagnosisState, DiagnosisSubject, FailureRate, Findings, PacketCapture,
+    Recheck, RecheckResult, TimeWindow,
+};
 pub use entry::{EventEntry, PacketHeader, TraceEntry, get_host_name};
 pub use explanation::{BranchPoint, Causality, DecisiveWindow, DropTotal, Explanation, ExplanationRow};
 pub use history::{
@@ -24,7 +29,10 @@ pub use history::{
     TestHistory, TrackedCause,
 };
 pub use known_failures::{KnownFailure, KnownFailures};
-pub use page::{render_explanation_page, render_failure_section, render_farm_findings, render_report_page};
+pub use page::{
+    render_explanation_page, render_explanation_section, render_failure_section, render_farm_findings,
+    render_report_page,
+};
 pub use variation::SeedVariation;
 
 /// The CSS of all pages.

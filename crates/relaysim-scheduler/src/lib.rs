@@ -38,8 +38,9 @@ pub use relaysim_runner::verdict_policy::{
     resolve_seed,
 };
 pub use scheduler::{
-    AcceptedBatch, Campaign, CampaignOptions, CampaignState, CampaignStatus, Effects, LeasePolicy, QuarantinedWorker,
-    RecordedRequests, ResultSet, RunningSeed, Scheduler, VerdictQuery, WorkerActivity, WorkerStatus,
+    AcceptedBatch, BACKGROUND_COMMAND_ID, BACKGROUND_DIVISOR, Campaign, CampaignOptions, CampaignState, CampaignStatus,
+    Effects, LeasePolicy, QuarantinedWorker, RecordedRequests, ResultSet, RunningSeed, Scheduler, VerdictQuery,
+    WorkerActivity, WorkerStatus,
 };
 pub use seed_set::SeedSet;
 pub use worker::{Task, TaskId, TaskResult, WorkerState};

@@ -31,7 +31,7 @@ pub struct ResultSetOptions {
     pub build_id: BuildId,
     /// The expected time that a worker needs to get the build.
     pub download_time: Duration,
-    /// The number of cores that an execution uses.
+    /// The number of cores that an execution uses. It is 0 for a task that mostly waits for other campaigns.
     pub shard_count: u32,
     /// The passes that run twice. `None` if the seeds are indexes of trials, of which each runs once.
     pub verification_rate: Option<VerificationRate>,

@@ -240,7 +240,8 @@ impl WorkerState {
             let mean_run_time = progress.lease.mean_run_time.unwrap_or(Duration::MAX);
             queued_core_count += core_count;
             queued_seconds += core_count as f64 * mean_run_time.saturating_add(self.task_overhead).as_secs_f64();
-            has_long_run |= mean_run_time > MAX_PREFETCH_TIME && !progress.running_tasks.is_empty();
+            let uses_cores = progress.lease.options.shard_count > 0 && !progress.running_tasks.is_empty();
+            has_long_run |= mean_run_time > MAX_PREFETCH_TIME && uses_cores;
         }
         let idle_count = u64::from(self.count_free_cores()).saturating_sub(queued_core_count) as u32;
         let latency = self.response_time.saturating_sub(self.request_time);

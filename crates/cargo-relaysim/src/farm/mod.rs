@@ -4,6 +4,8 @@ mod campaigns;
 pub mod connection;
 mod coordinator;
 mod copy_store;
+mod diagnosis;
+mod diagnosis_job;
 pub mod download;
 mod service;
 pub mod trials;
@@ -24,6 +26,10 @@ pub enum Command {
     List(campaigns::ListArguments),
     /// Report the verdicts of a campaign, and follow it until it stops.
     Attach(crate::run::AttachArguments),
+    /// Diagnose the causes of a campaign that have no diagnosis, wait for that, and report it as `attach` does.
+    Diagnose(crate::run::AttachArguments),
+    /// Store a local failure and its build, start its diagnosis, and print the URL of its page.
+    Upload(diagnosis::UploadArguments),
     /// Stop a campaign. Its verdicts remain, and submitting it again resumes it.
     Cancel(campaigns::CancelArguments),
     /// Delete old campaigns, their bundles, and the builds that no remaining campaign needs.
@@ -41,6 +47,8 @@ pub fn execute_command(command: Command) -> CommandResult {
             Command::Worker(arguments) => worker::execute_command(arguments).await,
             Command::List(arguments) => campaigns::list_campaigns(arguments).await,
             Command::Attach(arguments) => crate::run::attach_campaign(arguments).await,
+            Command::Diagnose(arguments) => diagnosis::diagnose_campaign(arguments).await,
+            Command::Upload(arguments) => diagnosis::upload_failure(arguments).await,
             Command::Cancel(arguments) => campaigns::cancel_campaign(arguments).await,
             Command::Prune(arguments) => campaigns::prune_campaigns(arguments).await,
             Command::CopyStore(arguments) => copy_store::execute_command(arguments).await,

@@ -43,6 +43,7 @@ pub async fn execute_command(arguments: Arguments) -> CommandResult {
         );
         return Err(CommandError::from_infrastructure(error));
     }
+    let diagnosis_handler = super::diagnosis_job::create_diagnosis_handler(client.clone());
     let coordinator = RemoteCoordinator::new(client, &std::env::temp_dir())
         .context("cannot create a directory for builds; set TMPDIR")
         .map_err(CommandError::from_infrastructure)?;
@@ -54,7 +55,7 @@ pub async fn execute_command(arguments: Arguments) -> CommandResult {
         local_campaign: None,
     };
     tracing::info!("worker {} started with --jobs {}", options.name, options.job_count);
-    let worker = Worker::new(coordinator, options);
+    let worker = Worker::new(coordinator, options).with_diagnosis_handler(diagnosis_handler);
     let wait_for_timeout = async {
         shutdown.cancelled().await;
         tokio::time::sleep(SHUTDOWN_TIMEOUT).await;

@@ -64,6 +64,9 @@ pub struct Arguments {
     /// The weight of this command's share of the farm's workers
     #[arg(long, value_name = "WEIGHT", default_value = "1", value_parser = parse_priority, requires = "farm_urls")]
     pub priority: NonZeroU32,
+    /// Do not let the farm diagnose new causes, or run the schedules of open ones
+    #[arg(long = "no-diagnosis", env = "RELAYSIM_NO_DIAGNOSIS", value_parser = clap::builder::FalseyValueParser::new())]
+    pub disables_diagnosis: bool,
     /// Stop the campaign when N seeds have failed [default on a farm: when over half of at least 100,000 have]
     #[arg(long = "max-failures", value_name = "N")]
     pub max_failure_count: Option<NonZeroU32>,
@@ -122,6 +125,9 @@ pub struct OutputArguments {
     /// Compare causes and values with this JSON report, instead of the ledger's earlier campaigns
     #[arg(long, value_name = "REPORT.json", value_parser = read_baseline)]
     pub baseline: Option<Baseline>,
+    /// On a farm, write the summary and the reports only when the diagnoses of their causes have ended
+    #[arg(long = "wait-for-diagnosis")]
+    pub waits_for_diagnosis: bool,
 }
 
 impl OutputArguments {

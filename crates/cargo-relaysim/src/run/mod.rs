@@ -2,6 +2,7 @@
 
 mod arguments;
 mod coverage;
+mod diagnosis;
 mod full_trace;
 mod json;
 mod pgo;

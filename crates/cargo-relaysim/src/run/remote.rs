@@ -26,11 +26,11 @@ pub const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(60);
 #[derive(clap::Args)]
 pub struct AttachArguments {
     /// The campaign's ID, as `farm list` shows it
-    id: i64,
+    pub id: i64,
     #[command(flatten)]
-    connection: ConnectionArguments,
+    pub connection: ConnectionArguments,
     #[command(flatten)]
-    output: OutputArguments,
+    pub output: OutputArguments,
 }
 
 pub async fn attach_campaign(arguments: AttachArguments) -> CommandResult {
@@ -72,7 +72,11 @@ pub async fn run_campaigns(
     results.farm_urls.clone_from(&arguments.farm_urls);
     let mut campaigns = Vec::new();
     for request in requests {
-        campaigns.push((submit_campaign(client, output_directory, &request).await?, request));
+        let receipt = submit_campaign(client, output_directory, &request).await?;
+        if !arguments.disables_diagnosis {
+            client.request_diagnoses(receipt.campaign.id).await?;
+        }
+        campaigns.push((receipt, request));
     }
     let shutdown = crate::shutdown::listen_for_shutdown().map_err(CommandError::from_infrastructure)?;
     let mut ended_campaigns = Vec::new();
@@ -215,7 +219,7 @@ async fn follow_campaign(
                             .context("the canary's bundle is unusable; repeating `run` runs it again")?;
                     }
                     // Earlier campaigns can have ended meanwhile.
-                    reporter.set_history(client.read_history(id).await?);
+                    super::diagnosis::update_history(client, id, reporter).await?;
                     return Ok(status);
                 }
             }

@@ -54,6 +54,7 @@ pub struct Reporter<'a> {
     pub pass_totals: CampaignSummary,
     baseline: Option<&'a Baseline>,
     history: CampaignHistory,
+    pub waits_for_diagnosis: bool,
     /// Replaces the campaign's known failures, which another command can change.
     pub known_failures: Option<KnownFailures>,
     /// The files that a command to reproduce a seed names.
@@ -88,6 +89,7 @@ impl<'a> Reporter<'a> {
             pass_totals: CampaignSummary::default(),
             baseline,
             history,
+            waits_for_diagnosis: output.waits_for_diagnosis,
             known_failures,
             files,
             bundle_keys,
@@ -189,10 +191,14 @@ impl<'a> Reporter<'a> {
             status.complete_report(&mut report, spec, &self.files, locate_bundle);
         }
         report.context = history.context.clone();
+        report.rechecks.clone_from(&history.rechecks);
         report.apply_history(match self.baseline {
             Some(baseline) => baseline.find_history(&report).unwrap_or_default(),
             None => history.earlier_campaigns.clone(),
         });
+        if let BundleStore::Farm(client) = store {
+            report.apply_diagnoses(&history.diagnoses, |path| client.format_url(path));
+        }
         report
     }
 

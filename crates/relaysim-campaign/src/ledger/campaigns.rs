@@ -122,7 +122,7 @@ async fn query_spec(connection: &mut sqlx::AnyConnection, id: ResultSetId) -> Re
 }
 
 impl WriteTransaction {
-    async fn submit_campaign(
+    pub(super) async fn submit_campaign(
         &mut self,
         request: &CampaignRequest,
         is_farm: bool,
@@ -140,7 +140,11 @@ impl WriteTransaction {
             build_id: request.spec.build_id,
             download_time: Duration::from_secs_f64(build_bytes as f64 / DOWNLOAD_BYTES_PER_SECOND),
             // The jobs of a local worker are runs, and those of a farm's worker are cores.
-            shard_count: if is_farm { request.spec.shard_count.get() as u32 } else { 1 },
+            shard_count: match request.spec.get_diagnosis_id() {
+                Some(_) => 0,
+                None if is_farm => request.spec.shard_count.get() as u32,
+                None => 1,
+            },
             verification_rate: (!has_trials).then_some(VerificationRate { parts_per_million: verification_ppm as u32 }),
             hang_timeout: request.hang_timeout,
             run_timeout: request.run_timeout,

@@ -7,7 +7,10 @@ use super::batches::{FAILURE_CONDITION, visit_rows};
 use super::sql::{decode_seed, encode_text, implement_from_row};
 use super::{CampaignProgress, Ledger, WriteTransaction};
 use crate::{CampaignError, CampaignId, CampaignKey, CampaignSpec, SeedRange};
-use relaysim_report::{CampaignContext, CampaignRecord, CampaignSummary, KnownFailures, TestHistory};
+use itertools::Itertools;
+use relaysim_report::{
+    CampaignContext, CampaignRecord, CampaignSummary, Diagnosis, KnownFailures, Recheck, TestHistory,
+};
 use serde::{Deserialize, Serialize};
 
 const FAILURES_PER_PAGE: i64 = 256;
@@ -27,6 +30,15 @@ pub struct CampaignHistory {
     pub pruned_passes: Option<CampaignSummary>,
     /// The time of its last request, and its number of verdicts then.
     pub last_request: (u64, u64),
+    /// The diagnoses of its test's causes.
+    #[serde(default)]
+    pub diagnoses: Vec<Diagnosis>,
+    /// The runs of earlier diagnoses' schedules on its build.
+    #[serde(default)]
+    pub rechecks: Vec<Recheck>,
+    /// Whether the coordinators can still find causes in it to diagnose.
+    #[serde(default)]
+    pub has_diagnosis_request: bool,
 }
 
 struct Entry {
@@ -98,10 +110,19 @@ impl Ledger {
         let own_entry = entries.pop().ok_or_else(|| CampaignError::NotFound(format!("campaign {}", id.0)))?;
         let context = own_entry.create_context(&progress, &self.read_spec(progress.campaign.result_set_id).await?);
         let (mut earlier_campaigns, mut pending_records) = (TestHistory::default(), Vec::new());
+        // A coordinator creates the diagnoses before it ends the request.
+        let has_diagnosis_request = self.list_diagnosis_requests().await?.iter().any(|(other_id, _)| *other_id == id);
+        let mut diagnoses = self.list_test_diagnoses(&progress).await?;
+        diagnoses.retain(|diagnosis| {
+            CampaignContext { target: diagnosis.subject.target.clone(), ..Default::default() }.has_same_target(&context)
+        });
+        let rechecks = self.list_later_rechecks(&progress.test).await?;
+        let mut rechecks = rechecks.into_iter().into_group_map_by(|recheck| recheck.campaign.campaign_id);
         for entry in &entries {
-            if let Some((earlier_context, record)) = self.load_record(entry).await?
+            if let Some((earlier_context, mut record)) = self.load_record(entry).await?
                 && earlier_context.has_same_target(&context)
             {
+                record.rechecks = rechecks.get(&Some(entry.campaign_id)).cloned().unwrap_or_default();
                 if earlier_context.compute_configuration_digest() != context.compute_configuration_digest() {
                     earlier_campaigns.add_campaign(record);
                     continue;
@@ -126,6 +147,9 @@ impl Ledger {
             known_failures: serde_json::from_str(&known_failures)?,
             pruned_passes: if progress.has_pruned_passes { Some(self.read_pass_totals(id).await?) } else { None },
             last_request: (time_ms as u64, verdict_count as u64),
+            diagnoses,
+            rechecks: rechecks.remove(&Some(id.0)).unwrap_or_default(),
+            has_diagnosis_request,
         })
     }
 

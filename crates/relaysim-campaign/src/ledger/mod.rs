@@ -11,6 +11,7 @@ mod batches;
 mod campaigns;
 mod canary;
 mod commit;
+mod diagnoses;
 mod driver;
 mod exchange;
 mod high_water_mark;
@@ -19,6 +20,7 @@ mod import;
 mod merging;
 mod mismatches;
 mod objects;
+mod rechecks;
 mod resumption;
 mod retention;
 mod scheduler_log;
@@ -53,7 +55,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use totals::CampaignTotals;
 
 /// The schema's versions, from 1.
-const MIGRATIONS: [(&str, &str); 9] = [
+const MIGRATIONS: [(&str, &str); 10] = [
     ("create ledger", include_str!("../../migrations/0001_create_ledger.sql")),
     ("add farm", include_str!("../../migrations/0002_add_farm.sql")),
     ("add mismatches", include_str!("../../migrations/0003_add_mismatches.sql")),
@@ -63,6 +65,7 @@ const MIGRATIONS: [(&str, &str); 9] = [
     ("add pruned submissions", include_str!("../../migrations/0007_add_pruned_submissions.sql")),
     ("add audited workers", include_str!("../../migrations/0008_add_audited_workers.sql")),
     ("store batches", include_str!("../../migrations/0009_store_batches.sql")),
+    ("add diagnoses", include_str!("../../migrations/0010_add_diagnoses.sql")),
 ];
 
 const LOCK_NOTICE_DELAY: Duration = Duration::from_secs(3);

@@ -3,6 +3,7 @@
 //! A transaction removes the references and records the obsolete prefixes. Objects are deleted afterwards, so an
 //! interruption leaves unreferenced objects for the next request, and never a verdict without its bundle or build.
 
+use super::diagnoses::NEEDED_LISTS_QUERY;
 use super::{Ledger, WriteTransaction};
 use crate::store::{format_failure_prefix, format_provisional_prefix};
 use crate::{CampaignError, CampaignId, ResultSetId};
@@ -110,6 +111,10 @@ impl Ledger {
             {
                 removal.pass_count = pass_count;
             } else if removal.campaign_ids.is_empty() && !transaction.release_free_pages().await? {
+                if !policy.keeps_failures {
+                    let prefixes = transaction.delete_old_diagnoses(cutoff_ms).await?;
+                    transaction.insert_obsolete_prefixes(&prefixes).await?;
+                }
                 removal.build_count = transaction.delete_unreferenced_builds(cutoff_ms).await?;
                 removal.is_complete = true;
                 let query = sqlx::query(
@@ -182,7 +187,7 @@ impl WriteTransaction {
                  SELECT campaigns.result_set_id FROM campaigns JOIN verdict_mismatches AS kept
                  ON bundle_key LIKE 'failures/' || campaigns.result_set_id || '/%' OR bundle_key LIKE 'provisional/' || id || '/%'
                  WHERE $2 = 1 OR kept.result_set_id NOT IN ({OLD_RESULT_SETS_QUERY})
-             ) ORDER BY result_set_id LIMIT 1)",
+             ) AND result_set_id NOT IN ({NEEDED_LISTS_QUERY}) ORDER BY result_set_id LIMIT 1)",
         )));
         let rows = query.bind(cutoff_ms).bind(i64::from(keeps_failures)).fetch_all(&mut *self.connection).await?;
         if let Some((_, result_set_id)) = rows.first() {
@@ -230,7 +235,7 @@ impl WriteTransaction {
     async fn delete_passes(&mut self, cutoff_ms: i64) -> Result<Option<u64>, CampaignError> {
         let query = sqlx::query_as::<_, (i64, i64)>(AssertSqlSafe(format!(
             "SELECT id, COALESCE(next_pruned_revision, 0) FROM result_sets
-             WHERE id IN ({OLD_RESULT_SETS_QUERY} AND MAX(passed_count) > 0)
+             WHERE id IN ({OLD_RESULT_SETS_QUERY} AND MAX(passed_count) > 0) AND id NOT IN ({NEEDED_LISTS_QUERY})
              AND (has_pruned_passes = 0 OR next_pruned_revision IS NOT NULL) LIMIT 1"
         )));
         let row = query.bind(cutoff_ms).fetch_optional(&mut *self.connection).await?;
@@ -273,7 +278,8 @@ impl WriteTransaction {
 
     async fn delete_unreferenced_builds(&mut self, cutoff_ms: i64) -> Result<usize, CampaignError> {
         let query = sqlx::query_scalar(
-            "DELETE FROM builds WHERE uploaded_at_ms <= $1 AND id NOT IN (SELECT build_id FROM result_sets) RETURNING prefix",
+            "DELETE FROM builds WHERE uploaded_at_ms <= $1
+             AND id NOT IN (SELECT build_id FROM result_sets UNION SELECT build_id FROM diagnoses) RETURNING prefix",
         );
         let prefixes: Vec<String> = query.bind(cutoff_ms).fetch_all(&mut *self.connection).await?;
         self.insert_obsolete_prefixes(&prefixes).await?;

@@ -5,7 +5,7 @@ use super::bundle_cache::BundleCache;
 use crate::error::format_error;
 use crate::protocol::{AttemptError, Coordinator, Execution, FailureOrigin, PrefixCheck, TaskId};
 use crate::store::{format_pass_key, format_provisional_key};
-use crate::{CampaignError, CampaignSpec, VerifiedBuild};
+use crate::{CampaignError, CampaignSpec, DiagnosisId, VerifiedBuild};
 use relaysim_format::{Bundle, BundleError, FailureKind, Outcome, RunRequest, RunResult, RunSummary, Verdict};
 use relaysim_runner::verdict_policy::{Comparison, compare_outcomes};
 use relaysim_runner::{
@@ -53,6 +53,7 @@ pub(super) struct AttemptContext<C> {
     pub execution_permits: Semaphore,
     pub bundle_cache: BundleCache,
     pub build_event_sender: mpsc::UnboundedSender<(TaskId, BuildEvent)>,
+    pub diagnosis_handler: std::sync::OnceLock<crate::DiagnosisHandler>,
     /// Cancelled when the worker stops.
     pub shutdown: CancellationToken,
 }
@@ -94,6 +95,11 @@ impl From<ReplayError> for Interruption {
             error => Self::Replay(error),
         }
     }
+}
+
+fn create_empty_pass(start_time: Instant) -> relaysim_runner::Execution {
+    let summary = RunSummary { result: RunResult::Passed, ..RunSummary::from_usage_error(String::new()) };
+    relaysim_runner::Execution { wall_time: start_time.elapsed(), ..relaysim_runner::Execution::new(summary) }
 }
 
 /// Kills an execution when the future that waits for it is dropped.
@@ -151,6 +157,9 @@ impl<C: Coordinator> Attempt<C> {
     /// Returns `None` if the seed stays undecided, or has a verdict already.
     async fn find_verdict(&self) -> Result<Option<Verdict>, Interruption> {
         let spec = self.run_until_cancelled(self.wait_for_build()).await?;
+        if let Some(id) = spec.get_diagnosis_id() {
+            return Box::pin(self.execute_diagnosis(spec, id)).await;
+        }
         if self.task.lease.options.has_trials() {
             return Box::pin(self.execute_trial(spec)).await;
         }
@@ -212,13 +221,7 @@ impl<C: Coordinator> Attempt<C> {
             return Ok(None);
         }
         let execution = execution.filter(|execution| !matches!(execution.summary.result, RunResult::UsageError(_)));
-        let execution = execution.unwrap_or_else(|| relaysim_runner::Execution {
-            wall_time: start_time.elapsed(),
-            ..relaysim_runner::Execution::new(RunSummary {
-                result: RunResult::Passed,
-                ..RunSummary::from_usage_error(String::new())
-            })
-        });
+        let execution = execution.unwrap_or_else(|| create_empty_pass(start_time));
         let result =
             SeedExecution::new(spec.build_id, spec.description.clone(), run_spec, execution, &self.worker_name);
         let result = result.map_err(Interruption::UsageError)?;
@@ -230,6 +233,27 @@ impl<C: Coordinator> Attempt<C> {
         }
         let verdict = self.finalize_verdict(result, None).await?;
         Ok(Some(Verdict { bundle_key: pass_key.or(verdict.bundle_key), ..verdict }))
+    }
+
+    /// A diagnosis reports its own results, so its job ends as a pass without events.
+    async fn execute_diagnosis(&self, spec: &CampaignSpec, id: DiagnosisId) -> Result<Option<Verdict>, Interruption> {
+        let handler = self.context.diagnosis_handler.get().cloned();
+        let handler = handler.ok_or_else(|| CampaignError::InvalidInput("this worker runs no diagnosis".into()))?;
+        let (build, _) = self.acquire_resources().await?;
+        let (run_timeout, cancellation) = (RunTimeout::new(self.run_timeout.get_duration()), self.cancellation.clone());
+        let (start_time, shared_timeout) = (Instant::now(), run_timeout.clone());
+        let mut diagnosis = pin!(self.with_executable(&build, move |executable, _| {
+            handler(id, &executable.clone().with_run_timeout(shared_timeout), &cancellation)
+        }));
+        let Some(result) = self.cancellation.run_until_cancelled(&mut diagnosis).await else {
+            // This ends the replays that are in progress.
+            run_timeout.set_duration(Duration::ZERO);
+            return diagnosis.await.map(|_| None).map_err(Interruption::from);
+        };
+        result??;
+        let (run_spec, execution) = (spec.to_run_spec(0), create_empty_pass(start_time));
+        let result = SeedExecution::new(spec.build_id, None, run_spec, execution, &self.worker_name);
+        self.finalize_verdict(result.map_err(Interruption::UsageError)?, None).await.map(Some)
     }
 
     /// Returns the spec, once the build is there too.

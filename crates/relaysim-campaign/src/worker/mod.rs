@@ -73,6 +73,7 @@ impl<C: Coordinator> Worker<C> {
             execution_permits: Semaphore::new(job_count),
             bundle_cache: BundleCache::new(job_count),
             build_event_sender,
+            diagnosis_handler: Default::default(),
             shutdown: CancellationToken::new(),
         });
         Self {
@@ -87,6 +88,12 @@ impl<C: Coordinator> Worker<C> {
             consecutive_failure_count: 0,
             last_error: String::new(),
         }
+    }
+
+    /// Sets what runs the jobs of diagnoses. Without it, their attempts fail.
+    pub fn with_diagnosis_handler(self, handler: crate::DiagnosisHandler) -> Self {
+        self.context.diagnosis_handler.get_or_init(|| handler);
+        self
     }
 
     /// Runs seeds until `shutdown` is cancelled. Then commits the finished attempts and releases the other leases.

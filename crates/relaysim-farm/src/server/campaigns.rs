@@ -20,7 +20,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-type JsonResult<T> = Result<Json<T>, HttpError>;
+pub(super) type JsonResult<T> = Result<Json<T>, HttpError>;
 
 #[derive(serde::Deserialize)]
 pub(super) struct ListQuery {
@@ -36,7 +36,10 @@ pub(super) async fn check_health(state: State) -> Result<&'static str, HttpError
 }
 
 /// Returns the idempotency key.
-fn validate_submission<'a>(headers: &'a HeaderMap, request: &CampaignRequest) -> Result<&'a str, CampaignError> {
+pub(super) fn validate_submission<'a>(
+    headers: &'a HeaderMap,
+    request: &CampaignRequest,
+) -> Result<&'a str, CampaignError> {
     let key = headers.get(IDEMPOTENCY_HEADER).and_then(|value| value.to_str().ok()).unwrap_or_default();
     require_input(!key.is_empty(), || format!("the {IDEMPOTENCY_HEADER} header is missing"))?;
     require_input(CampaignRequest::HANG_TIMEOUT_RANGE.contains(&request.hang_timeout), || {

@@ -5,6 +5,7 @@ mod authorization;
 mod campaigns;
 mod client_version;
 mod commit_queue;
+mod diagnosis;
 mod exchange;
 mod ledger_pool;
 mod ledger_url;
@@ -76,6 +77,8 @@ struct ServerState {
     /// One for each byte of the builds that are being uploaded.
     upload_permits: tokio::sync::Semaphore,
     summary_cache: pages::SummaryCache,
+    /// Ends the wait for the next search for causes to diagnose.
+    discovery_signal: tokio::sync::Notify,
     exchange_metrics: metrics::ExchangeMetrics,
     has_tls: bool,
     public_url: Option<Url>,
@@ -111,7 +114,7 @@ pub async fn serve_farm(
     };
     let store = FarmStore::new(options.store, &ledger);
     let exchange_metrics = metrics::ExchangeMetrics::default();
-    let state = ServerState {
+    let state = Arc::new(ServerState {
         exchange_queue: exchange::ExchangeQueue::start(ledger.clone(), store.clone(), exchange_metrics.clone()),
         failure_queue: objects::start_failure_queue(ledger.clone()),
         ledger: ledger.clone(),
@@ -121,11 +124,12 @@ pub async fn serve_farm(
         poll_permits: tokio::sync::Semaphore::new(ledger.get_max_connection_count().div_ceil(2) as usize),
         upload_permits: tokio::sync::Semaphore::new(objects::MAX_CONCURRENT_UPLOAD_BYTES),
         summary_cache: pages::create_summary_cache(),
+        discovery_signal: tokio::sync::Notify::new(),
         exchange_metrics,
         has_tls: tls_config.is_some(),
         public_url: options.public_url,
-    };
-    let service = (create_router(&options.grants).with_state(Arc::new(state)))
+    });
+    let service = (create_router(&options.grants).with_state(state.clone()))
         .merge(proof_routes.unwrap_or_default())
         .layer(map_response(async |response: Response| ([(COORDINATOR_HEADER, env!("CARGO_PKG_VERSION"))], response)))
         .into_make_service();
@@ -139,9 +143,11 @@ pub async fn serve_farm(
         }
     };
     tokio::select! {
-        result = serve_requests => result.map_err(convert_error),
-        () = shutdown => ledger.close().await,
+        result = serve_requests => return result.map_err(convert_error),
+        never = Box::pin(diagnosis::discover_causes(&state)) => match never {},
+        () = shutdown => {}
     }
+    ledger.close().await
 }
 
 fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {
@@ -154,12 +160,16 @@ fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {
         .route("/api/trials/{spec_digest}/{index}", get(campaigns::read_trial))
         .route("/api/builds/{id}", get(objects::download_build))
         .route("/bundles/{*key}", get(objects::download_bundle))
+        .route("/api/diagnoses/{id}", get(diagnosis::read_diagnosis))
         .route_layer(require_any(&[Permission::Read, Permission::Work, Permission::Submit]));
     let page_routes = Router::new()
         .route("/", get(pages::render_campaigns))
         .route("/campaigns/{id}", get(pages::render_campaign))
         .route("/campaigns/{id}/failures", get(pages::render_failed_seeds))
         .route("/failures/{*name}", get(pages::render_failure))
+        .route("/diagnoses/{id}", get(pages::render_diagnosis))
+        .route("/diagnoses/{id}/{name}", get(pages::download_schedule))
+        .route("/captures/{*key}", get(diagnosis::download_capture))
         .route("/workers", get(pages::render_workers))
         .fallback(async || HttpError::from(CampaignError::NotFound("this page".into())))
         .layer(from_fn(pages::render_error));
@@ -171,7 +181,7 @@ fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {
         .route("/api/campaigns/{id}/verdicts", get(campaigns::read_verdicts))
         .route("/api/workers", get(campaigns::list_workers))
         .route_layer(require_any(&[Permission::Read, Permission::Submit]));
-    let work_routes = Router::new()
+    let work_routes = diagnosis::create_worker_routes()
         .route("/api/exchange", post(exchange::exchange_leases))
         .route("/bundles/{*key}", put(objects::upload_bundle).layer(DefaultBodyLimit::max(MAX_BUNDLE_BYTES)))
         .route_layer(require_any(&[Permission::Work]));
@@ -181,6 +191,8 @@ fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {
         .route("/api/builds/{id}/status", get(objects::read_build_status))
         .route("/api/campaigns", post(campaigns::submit_campaign))
         .route("/api/campaigns/{id}/cancel", post(campaigns::cancel_campaign))
+        .route("/api/campaigns/{id}/diagnose", post(diagnosis::request_diagnoses))
+        .route("/api/diagnoses", post(diagnosis::upload_failure).layer(DefaultBodyLimit::max(MAX_BUNDLE_BYTES)))
         .route("/api/trials", post(campaigns::submit_trials))
         .route("/api/prune", post(campaigns::prune_campaigns))
         .route_layer(map_request(client_version::check_client_version))

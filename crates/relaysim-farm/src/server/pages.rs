@@ -1,8 +1,10 @@
 //! The web pages. They load nothing, and their links are relative, so they work under any path prefix.
 
 mod campaign;
+mod diagnosis;
 
 pub(super) use campaign::{SummaryCache, create_summary_cache, render_campaign, render_failed_seeds};
+pub(super) use diagnosis::{download_schedule, render_diagnosis};
 
 use super::State;
 use super::objects::download_bundle;

@@ -93,7 +93,7 @@ fn create_failure_case(group: &FailureGroup) -> TestCase {
 }
 
 /// A passed case would claim that an unresolved cause is fixed.
-fn create_absent_case(TrackedCause { id, cause, trend }: &TrackedCause) -> TestCase {
+fn create_absent_case(TrackedCause { id, cause, trend, .. }: &TrackedCause) -> TestCase {
     let mut status =
         if trend.status == CauseStatus::Resolved { TestCaseStatus::success() } else { TestCaseStatus::skipped() };
     status.set_message(format!("{}: {trend}", trend.status));

@@ -86,6 +86,9 @@ pub struct CampaignReport {
     pub verdict_conflicts: Vec<String>,
     /// The causes of earlier campaigns that this one lacks, most recent first.
     pub absent_causes: Vec<TrackedCause>,
+    /// The runs of the schedules that earlier campaigns' diagnoses have found. [`Self::apply_history`] uses them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub rechecks: Vec<crate::Recheck>,
     /// The history before this campaign, for its use as a baseline.
     pub earlier_campaigns: TestHistory,
     /// The values of `record_value`, by name.
@@ -110,6 +113,7 @@ impl CampaignReport {
             causes: self.failure_groups.iter().map(|group| (group.cause.clone(), group.seed_count)).collect(),
             values: self.values.iter().map(|value| (value.name.clone(), value.statistics.histogram.clone())).collect(),
             seed_variation: Some(self.seed_variation.clone()),
+            rechecks: self.rechecks.clone(),
         }
     }
 
@@ -168,6 +172,9 @@ pub struct FailureGroup {
     pub known_failure: Option<KnownFailure>,
     /// The number of its seeds that this entry tolerates.
     pub tolerated_count: u64,
+    /// Its diagnosis on a farm.
+    #[serde(flatten)]
+    pub diagnosis: crate::DiagnosisLink,
 }
 
 /// One failure of a group.

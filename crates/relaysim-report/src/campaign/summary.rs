@@ -178,6 +178,7 @@ impl CampaignSummary {
             trend: Default::default(),
             known_failure: None,
             tolerated_count: 0,
+            diagnosis: Default::default(),
         })
     }
 
@@ -265,6 +266,7 @@ impl CampaignSummary {
             state: None,
             stop_reason: None,
             absent_causes: Vec::new(),
+            rechecks: Vec::new(),
             earlier_campaigns: Default::default(),
             values: self.values.iter().map(|(name, summary)| summary.create_report(name)).collect(),
             seed_variation: self.seed_variation.clone(),

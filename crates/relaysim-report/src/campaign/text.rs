@@ -33,7 +33,7 @@ impl FailureGroup {
 
 impl Display for TrackedCause {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let Self { id, cause, trend } = self;
+        let Self { id, cause, trend, .. } = self;
         write!(
             formatter,
             "{}: error[{}]: {:.200}\n    cause {id}: {trend}",
@@ -75,6 +75,7 @@ impl Display for FailureGroup {
             lines.extend((!others.is_empty()).then(|| format!("next: {}", other_seeds.join(", "))));
             lines.push(format!("replay: {}", format_replay_command(&quickest.bundle)));
         }
+        lines.extend(self.diagnosis.list_lines());
         formatter.write_str(&escape_control_characters(&lines.join("\n    ")))
     }
 }

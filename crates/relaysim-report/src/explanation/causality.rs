@@ -3,13 +3,13 @@
 use crate::TraceEntry;
 use relaysim_format::TraceNames;
 use relaysim_runner::{format_count, format_virtual_time};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 const BAR_WIDTH: f64 = 32.0;
 
 /// When a failure became likely.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Causality {
     /// In order of time. The last is the recorded run itself, just after its failure.
     pub points: Vec<BranchPoint>,
@@ -24,7 +24,7 @@ pub struct Causality {
 }
 
 /// The outcomes of the branches that start at one virtual time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BranchPoint {
     /// The start of the branches.
     pub time_ns: u64,
@@ -37,7 +37,7 @@ pub struct BranchPoint {
 }
 
 /// The virtual times between which the probability rose most, or last.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DecisiveWindow {
     /// Inclusive.
     pub start_ns: u64,

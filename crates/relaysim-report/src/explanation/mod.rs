@@ -13,14 +13,14 @@ use collector::Collector;
 use relaysim_format::protocol::LogLine;
 use relaysim_format::{DropReason, HostId, RunSummary, TraceEvent, TraceNames};
 use relaysim_runner::{escape_control_characters, format_count, format_virtual_time};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 /// Context covers the duration of the path, and at least this time before the failure.
 const MIN_CONTEXT_NS: u64 = 5_000_000_000;
 
 /// Why a run failed, in terms of its events.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Explanation {
     /// The rows in trace order.
     pub rows: Vec<ExplanationRow>,
@@ -39,7 +39,7 @@ pub struct Explanation {
 }
 
 /// An event of the path, or its context.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExplanationRow {
     /// The event or log line.
     pub entry: TraceEntry,
@@ -50,7 +50,7 @@ pub struct ExplanationRow {
 }
 
 /// The packets that one host sent to another and that were dropped for one reason.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the type's description covers its fields")]
 pub struct DropTotal {
     pub source_host: String,

@@ -32,6 +32,8 @@ pub struct BaselineCampaign {
     seed_variation: Option<SeedVariation>,
     /// `None` in the report of an earlier release.
     earlier_campaigns: Option<TestHistory>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    rechecks: Vec<crate::Recheck>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -122,6 +124,7 @@ impl BaselineCampaign {
             causes: self.merge_groups().into_iter().map(|group| (group.cause, group.seed_count)).collect(),
             values: self.values.iter().map(|value| (value.name.clone(), value.distribution.clone())).collect(),
             seed_variation: self.seed_variation.clone(),
+            rechecks: self.rechecks.clone(),
         }
     }
 

@@ -6,7 +6,7 @@ mod trend;
 pub use baseline::{Baseline, BaselineCampaign};
 pub use trend::{CauseRate, CauseStatus, CauseTrend};
 
-use crate::{CauseKey, SeedVariation};
+use crate::{CauseKey, DiagnosisLink, Recheck, SeedVariation};
 use relaysim_format::{BuildId, Distribution, SeedRange, ShardCount};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -53,7 +53,8 @@ impl CampaignContext {
         })
     }
 
-    pub(crate) fn to_reference(&self, build_id: BuildId) -> CampaignReference {
+    /// Returns what identifies the campaign that ran `build_id` in this context.
+    pub fn to_reference(&self, build_id: BuildId) -> CampaignReference {
         let configuration_digest = self.compute_configuration_digest();
         let Self { campaign_id, commit, seeds, submitted_at, .. } = self.clone();
         CampaignReference { campaign_id, commit, build_id, seeds, submitted_at, configuration_digest }
@@ -117,6 +118,9 @@ pub struct CampaignRecord {
     pub(crate) values: BTreeMap<String, Distribution>,
     /// `None` in a record of 0.1.1.
     pub(crate) seed_variation: Option<SeedVariation>,
+    /// The runs of diagnosed schedules on its build. A ledger stores them separately.
+    #[serde(skip)]
+    pub rechecks: Vec<Recheck>,
 }
 
 /// A cause that some campaign of a test had.
@@ -130,6 +134,9 @@ pub struct TrackedCause {
     /// Its status and its past.
     #[serde(flatten)]
     pub trend: CauseTrend,
+    /// In the `absent_causes` of a report: its diagnosis on a farm.
+    #[serde(flatten)]
+    pub diagnosis: DiagnosisLink,
 }
 
 /// The state of a test's causes and recorded values after a sequence of campaigns.
@@ -148,6 +155,14 @@ impl TestHistory {
     /// The number of configurations whose values it keeps.
     pub const MAX_VALUE_SET_COUNT: usize = 8;
 
+    /// Returns whether a campaign after the one with `campaign_id` has resolved `cause`.
+    pub fn is_resolved_after(&self, cause: &CauseKey, campaign_id: Option<i64>) -> bool {
+        self.causes
+            .iter()
+            .filter(|other| other.cause.matches_cause(cause))
+            .any(|other| other.trend.resolved_in.as_ref().is_some_and(|campaign| campaign.campaign_id > campaign_id))
+    }
+
     /// Adds the next campaign.
     pub fn add_campaign(&mut self, record: CampaignRecord) {
         let matches = self.match_causes(&record);
@@ -156,7 +171,8 @@ impl TestHistory {
         for ((cause, seed_count), earlier_index) in record.causes.iter().zip(matches) {
             let earlier_trend = earlier_index.map(|index| earlier_causes[index].trend.clone());
             let trend = CauseTrend::from_occurrence(earlier_trend, &record, *seed_count);
-            self.causes.push(TrackedCause { id: cause.compute_id(), cause: cause.clone(), trend });
+            let (id, diagnosis) = (cause.compute_id(), DiagnosisLink::default());
+            self.causes.push(TrackedCause { id, cause: cause.clone(), trend, diagnosis });
         }
         // An earlier release stored one hang or leak as several causes, of which only one has been continued.
         let is_duplicate = |earlier: &CauseKey| {
@@ -169,7 +185,8 @@ impl TestHistory {
             (!continued_indices.contains(&index) && !is_duplicate(&earlier.cause)).then_some(earlier)
         });
         for mut absent_cause in absent_causes.take(MAX_ABSENT_CAUSE_COUNT) {
-            absent_cause.trend.add_absence(&record);
+            let recheck = record.rechecks.iter().find(|recheck| recheck.cause.matches_cause(&absent_cause.cause));
+            absent_cause.trend.add_absence(&record, recheck);
             self.causes.push(absent_cause);
         }
         if !record.values.is_empty() {

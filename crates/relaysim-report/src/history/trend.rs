@@ -2,7 +2,7 @@
 
 use super::{CampaignRecord, CampaignReference};
 use crate::campaign::describe_comparability;
-use crate::{format_rate, format_seed_count};
+use crate::{Recheck, RecheckResult, format_rate, format_seed_count};
 use serde::{Deserialize, Serialize};
 use std::fmt::{self, Display, Formatter};
 
@@ -20,9 +20,9 @@ pub enum CauseStatus {
     New,
     /// It occurs again after it was resolved.
     Returned,
-    /// It occurs again, and was not resolved.
+    /// It occurs again, in a seed or with its diagnosed schedule, and was not resolved.
     Ongoing,
-    /// It is absent, and enough seeds have passed to exclude chance.
+    /// It is absent, and enough seeds, or runs of its diagnosed schedule, have passed to exclude chance.
     Resolved,
     /// It is absent, which can be chance.
     Unresolved,
@@ -58,6 +58,9 @@ pub struct CauseTrend {
     pub passed_count_before: u64,
     /// The passes since `last_seen`, of other builds with the same parameters and schedule.
     pub passed_count_since: u64,
+    /// While it is absent: the last runs of its diagnosed schedule.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub recheck: Option<Box<Recheck>>,
 }
 
 impl CauseTrend {
@@ -67,14 +70,15 @@ impl CauseTrend {
             Some(earlier) if earlier.status == CauseStatus::Resolved => (CauseStatus::Returned, 0),
             Some(earlier) => (CauseStatus::Ongoing, earlier.passed_count_since),
         };
-        let mut trend = Self { status, passed_count_before, passed_count_since: 0, ..earlier.unwrap_or_default() };
+        let mut trend =
+            Self { status, passed_count_before, passed_count_since: 0, recheck: None, ..earlier.unwrap_or_default() };
         trend.first_seen.get_or_insert_with(|| record.campaign.clone());
         trend.add_rate(record, seed_count);
         trend.last_seen = trend.rates.last().cloned();
         trend
     }
 
-    pub(super) fn add_absence(&mut self, record: &CampaignRecord) {
+    pub(super) fn add_absence(&mut self, record: &CampaignRecord, recheck: Option<&Recheck>) {
         let campaign = &record.campaign;
         let has_same_configuration =
             |rate: &CauseRate| rate.campaign.configuration_digest == campaign.configuration_digest;
@@ -90,9 +94,19 @@ impl CauseTrend {
         if self.last_seen.as_ref().is_some_and(has_same_configuration) {
             self.passed_count_since = self.passed_count_since.saturating_add(passed_count);
         }
+        // A build on which the schedule has failed still has the cause, however many seeds pass.
+        let earlier_recheck = self
+            .recheck
+            .take()
+            .filter(|earlier| earlier.campaign.build_id == campaign.build_id || self.status == CauseStatus::Resolved);
+        self.recheck = recheck.cloned().map(Box::new).or(earlier_recheck);
+        let result = self.recheck.as_deref().map(Recheck::compute_result);
         match self.status {
+            _ if result == Some(RecheckResult::Present) => {
+                (self.status, self.passed_count_since) = (CauseStatus::Ongoing, 0);
+            }
             CauseStatus::Resolved => {}
-            _ if self.is_absence_significant() => {
+            _ if result == Some(RecheckResult::Absent) || self.is_absence_significant() => {
                 (self.status, self.resolved_in) = (CauseStatus::Resolved, Some(campaign.clone()));
             }
             _ => self.status = CauseStatus::Unresolved,
@@ -165,6 +179,7 @@ impl Display for CauseTrend {
             let suffix = if self.status == CauseStatus::Resolved { "" } else { ", too few to exclude chance" };
             parts.push(format!("{} of other builds passed since{suffix}", format_seed_count(self.passed_count_since)));
         }
+        parts.extend(self.recheck.iter().map(ToString::to_string));
         let rates = self.rates[self.rates.len().saturating_sub(MAX_SHOWN_RATE_COUNT)..].iter().map(|rate| {
             let digest = &rate.campaign.configuration_digest;
             let is_comparable = self.rates.last().is_some_and(|last| last.campaign.configuration_digest == *digest);

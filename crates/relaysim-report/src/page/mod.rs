@@ -97,10 +97,15 @@ pub fn render_failure_section(bundle: &Bundle, replay_target: &str) -> String {
     FailureSection::new(bundle, &explain_retained_events(bundle), false, replay_target).to_string()
 }
 
+/// Like [`render_failure_section`], with an explanation from a regenerated trace.
+pub fn render_explanation_section(bundle: &Bundle, explanation: &Explanation, replay_target: &str) -> String {
+    FailureSection::new(bundle, explanation, true, replay_target).to_string()
+}
+
 /// Returns the page of a failure, with an explanation from a regenerated trace.
 pub fn render_explanation_page(bundle: &Bundle, explanation: &Explanation, replay_target: &str) -> String {
     let title = format!("{} seed {}", bundle.spec.test, bundle.spec.seed);
-    Page { title: &title, sections: &[FailureSection::new(bundle, explanation, true, replay_target)] }.to_string()
+    Page { title: &title, sections: &[render_explanation_section(bundle, explanation, replay_target)] }.to_string()
 }
 
 /// Returns one page for `reports`. It embeds the quickest failure of the largest groups, read with `read_bundle`.

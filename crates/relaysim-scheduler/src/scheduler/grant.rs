@@ -104,6 +104,7 @@ impl Scheduler {
             if (request.worker.scope.is_none()
                 && core_count < result_set.options.shard_count.min(shares.max_core_count)
                 && core_count < self.find_min_core_count(share.set_id))
+                || (core_count == 0 && self.holds_coreless_lease(request))
                 || request.stalled_builds.contains(&result_set.options.build_id)
                 || self.get_health_set(share.set_id).is_quarantined(&request.worker.name)
                 || (work == Work::Waiting && !share.accepts_worker(result_set, request))
@@ -185,6 +186,12 @@ impl Scheduler {
             SeedSet::from(*gap.start()..=gap.start() + (size - 1))
         });
         vec![queued_seeds.into_iter().collect(), range.unwrap_or_default()]
+    }
+
+    /// Such a task still executes its build at times, so a worker gets only one.
+    fn holds_coreless_lease(&self, request: &ExchangeRequest) -> bool {
+        let leases = self.list_worker_leases(&self.state.workers[&request.worker.name]);
+        leases.into_iter().any(|(set_id, _)| self.get_set(set_id).options.shard_count == 0)
     }
 
     fn holds_failing_seed(&self, request: &ExchangeRequest) -> bool {

@@ -27,6 +27,7 @@ pub use campaign::{Campaign, CampaignOptions, CampaignState};
 pub use quarantine::QuarantinedWorker;
 pub use report::RecordedRequests;
 pub use result_set::ResultSet;
+pub use sharing::{BACKGROUND_COMMAND_ID, BACKGROUND_DIVISOR};
 pub use status::{CampaignStatus, RunningSeed};
 pub use workers::{WorkerActivity, WorkerStatus};
 

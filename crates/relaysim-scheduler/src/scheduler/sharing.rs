@@ -5,7 +5,6 @@ use super::result_set::RunTimes;
 use super::{ResultSet, Scheduler};
 use crate::seed_set::{count_range, to_range};
 use crate::{CampaignId, ExchangeRequest, Requirement, ResultSetId, get_machine_name};
-use itertools::Itertools;
 use relaysim_format::BuildId;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -36,6 +35,11 @@ const MAX_HOLDER_COUNT: usize = 3;
 /// The limit on the seeds of a campaign that one transaction considers for a duplicate lease.
 const MAX_DUPLICABLE_SEED_COUNT: usize = 4096;
 
+/// The command of the work that nobody waits for. It gets the idle cores, and a small share of the others.
+pub const BACKGROUND_COMMAND_ID: u32 = 0;
+/// A command of priority 1 gets this multiple of that share.
+pub const BACKGROUND_DIVISOR: u64 = 8;
+
 /// An active campaign during one grant.
 pub(super) struct Share {
     pub set_id: ResultSetId,
@@ -57,6 +61,7 @@ pub(super) struct Share {
 
 struct Command {
     priority: u32,
+    is_background: bool,
     /// The lowest ID of its campaigns.
     first_id: i64,
     core_count: u64,
@@ -127,7 +132,8 @@ impl Shares {
             let command = &self.commands[share.command_index];
             let weighted_count = (command.core_count << 32) / u64::from(command.priority);
             (
-                weighted_count,
+                weighted_count * if command.is_background { BACKGROUND_DIVISOR } else { 1 },
+                command.is_background,
                 needs_download[share.command_index],
                 !share.is_canary,
                 command.tie_breaker,
@@ -147,10 +153,11 @@ impl Shares {
     /// Returns the index of the oldest command, if that has fewer cores than the later ones without a higher priority
     /// together. It then precedes them all, so that no number of pull requests takes over half of the night's workers.
     fn find_displaced_command(&self) -> Option<usize> {
-        let oldest_index = self.commands.iter().position_min_by_key(|command| command.first_id)?;
-        let oldest = &self.commands[oldest_index];
-        let later_commands =
-            self.commands.iter().filter(|other| other.first_id != oldest.first_id && other.priority <= oldest.priority);
+        let commands = self.commands.iter().enumerate().filter(|(_, command)| !command.is_background);
+        let (oldest_index, oldest) = commands.clone().min_by_key(|(_, command)| command.first_id)?;
+        let later_commands = commands
+            .map(|(_, other)| other)
+            .filter(|other| other.first_id != oldest.first_id && other.priority <= oldest.priority);
         (oldest.core_count < later_commands.map(|other| other.core_count).sum()).then_some(oldest_index)
     }
 
@@ -198,6 +205,7 @@ impl Scheduler {
                     let priority = campaign.options.priority.get();
                     commands.push(Command {
                         priority,
+                        is_background: campaign.options.command_id == i64::from(BACKGROUND_COMMAND_ID),
                         first_id: i64::MAX,
                         core_count: 0,
                         tie_breaker: self.random.u32(..),

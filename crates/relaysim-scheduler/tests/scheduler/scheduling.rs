@@ -66,6 +66,31 @@ fn oldest_command_keeps_half_against_any_number_without_a_higher_priority() {
 }
 
 #[test]
+fn background_work_gets_the_idle_cores_and_a_ninth_of_the_others() {
+    for (night_seeds, expected) in [("0..1000", 80), ("0..5", 5)] {
+        let fixture = Fixture::new(LONG_LEASES);
+        for set_id in 1..4 {
+            fixture.submit_campaign(set_id, "0..1000", |_, options| options.command_id = BACKGROUND_COMMAND_ID.into());
+        }
+        let night = fixture.submit_campaign(4, night_seeds, |_, _| {});
+        let counts = fixture.count_shares(90);
+        assert_eq!((counts[&night.id], counts.values().sum()), (expected, 90));
+    }
+}
+
+#[test]
+fn worker_gets_one_lease_without_cores_beside_its_others() {
+    let fixture = Fixture::new(LONG_LEASES);
+    for (set_id, seeds) in [(1, "1000"), (2, "1000")] {
+        fixture.submit_campaign(set_id, seeds, |options, _| options.shard_count = 0);
+    }
+    assert_eq!(fixture.acquire_seeds("a", 1), [1000]);
+    fixture.submit_campaign(3, "0..10", |_, _| {});
+    assert_eq!(fixture.acquire_seeds("a", 1), [0]);
+    assert!(fixture.acquire_seeds("b", 2).contains(&1000));
+}
+
+#[test]
 fn cached_build_breaks_no_tie_within_a_command() {
     let fixture = Fixture::new(LONG_LEASES);
     let campaigns = [1, 2].map(|id| fixture.submit_campaign(id, "0..1000", |_, options| options.command_id = 1));

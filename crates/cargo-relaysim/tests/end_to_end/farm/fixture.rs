@@ -156,6 +156,8 @@ impl Farm {
         let mut command = Command::new(env!("CARGO_BIN_EXE_relaysim"));
         command.args(arguments).current_dir(&self.directory).env_clear().env("PATH", std::env::var_os("PATH").unwrap());
         command.envs(["XDG_CACHE_HOME", "TMPDIR"].map(|name| (name, self.directory.path())));
+        // The runs of a diagnosis would reach the runners with which tests count and change executions.
+        command.env("RELAYSIM_NO_DIAGNOSIS", "1");
         command.env("RELAYSIM_FARM", self.format_urls()).envs(self.variables.clone());
         command
     }

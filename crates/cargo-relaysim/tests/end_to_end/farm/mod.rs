@@ -5,6 +5,7 @@ mod access;
 mod commands;
 mod damaged_ledger;
 mod default_tls;
+mod diagnosis;
 mod faults;
 mod findings;
 pub mod fixture;

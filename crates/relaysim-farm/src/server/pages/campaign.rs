@@ -140,7 +140,9 @@ pub(in crate::server) async fn render_campaign(
     let files = locate_campaign_files(progress.campaign.result_set_id, &spec, |path| origin.clone() + path);
     status.complete_report(&mut report, &spec, &files, locate_bundle);
     report.context = history.context;
+    report.rechecks = history.rechecks;
     report.apply_history(history.earlier_campaigns);
+    report.apply_diagnoses(&history.diagnoses, |path| origin.clone() + path);
     let activity = workers.map(|workers| Activity {
         live_worker_count: workers.iter().filter(|worker| worker.is_live).count(),
         verdicts_per_second: cached.measure_rate(progress, history.last_request),

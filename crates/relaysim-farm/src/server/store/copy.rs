@@ -2,6 +2,7 @@
 
 use super::FarmStore;
 use crate::LedgerLocation;
+use crate::server::diagnosis::verify_capture;
 use crate::server::ledger_pool::LedgerPool;
 use crate::server::objects::{verify_build, verify_bundle};
 use crate::server::require_input;
@@ -42,11 +43,12 @@ pub async fn copy_store(
     check_same_farm(&pool, source).await?;
     let (destination, mut totals) = (&FarmStore::new(None, &pool), StoreCopy::default());
     let references = pool.run_operation(|ledger| async move {
-        Ok((ledger.list_builds().await?, ledger.list_provisional_bundle_keys().await?))
+        let keys = [ledger.list_provisional_bundle_keys().await?, ledger.list_diagnosis_keys().await?].concat();
+        Ok((ledger.list_builds().await?, keys))
     });
-    let (builds, provisional_keys) = references.await?;
+    let (builds, keys) = references.await?;
     let builds = builds.into_iter().map(|(id, prefix)| (format_build_key(&prefix), Some(id)));
-    let mut objects = Vec::from_iter(builds.chain(provisional_keys.into_iter().map(|key| (key, None))));
+    let mut objects = Vec::from_iter(builds.chain(keys.into_iter().map(|key| (key, None))));
     let mut position = (i64::MIN, String::new());
     loop {
         let mut copies = stream::iter(objects)
@@ -78,7 +80,7 @@ async fn check_same_farm(pool: &LedgerPool, source: &Store) -> Result<(), Campai
     })
 }
 
-/// `build_id` is `None` for a bundle.
+/// `build_id` is `None` for a bundle or a capture.
 async fn copy_object(
     source: &Store,
     destination: &FarmStore,
@@ -89,6 +91,7 @@ async fn copy_object(
         let bytes = Bytes::from(bytes.ok_or_else(|| format!("{key} is missing"))?);
         let result = match build_id {
             Some(id) => verify_build(id, bytes.clone()).await,
+            None if key.ends_with(".pcapng") => verify_capture(key, &bytes),
             None => verify_bundle(key, bytes.clone()).await.map(drop),
         };
         result.map(|()| bytes).map_err(|error| format!("{key} is damaged: {error}"))

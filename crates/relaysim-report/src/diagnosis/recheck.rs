@@ -1,0 +1,160 @@
+//! The runs of a diagnosed schedule on another build, and what they prove.
+
+use super::{Diagnosis, DiagnosisState, FailureRate, Findings};
+use crate::{CampaignReference, CauseKey};
+use relaysim_format::{FaultSchedule, Outcome};
+use serde::{Deserialize, Serialize};
+use std::fmt::{self, Display, Formatter};
+
+/// A build lacks the cause if an unchanged rate would explain its passes with less than this probability.
+const SIGNIFICANCE_LEVEL: f64 = 0.01;
+const MIN_TRIAL_COUNT: u64 = 16;
+/// A schedule that needs more passes than this is too unreliable to be run.
+const MAX_REQUIRED_PASS_COUNT: u64 = 500;
+
+/// The runs of a diagnosed schedule on the build of another campaign. `Display` gives their counts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Recheck {
+    /// The diagnosed cause.
+    pub cause: CauseKey,
+    /// The campaign whose build runs.
+    pub campaign: CampaignReference,
+    /// The rate of the schedule on the diagnosed build.
+    pub diagnosed_rate: FailureRate,
+    /// Whether every run has ended.
+    pub is_complete: bool,
+    /// The number of runs with a result.
+    pub run_count: u64,
+    /// The number of those that failed with the cause.
+    pub failure_count: u64,
+    /// The number of those that passed after every fault had fired.
+    pub pass_count: u64,
+}
+
+/// What a [`Recheck`] says about its build.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecheckResult {
+    /// It has the cause.
+    Present,
+    /// It lacks the cause, beyond chance.
+    Absent,
+    /// Too few runs have passed with all faults.
+    Inconclusive,
+}
+
+impl FailureRate {
+    /// Returns the number of passes without a failure that exclude this rate, by Fisher's exact test.
+    fn count_required_passes(self) -> Option<u64> {
+        let compute_probability = |pass_count: u64| {
+            let seed_counts = (0..self.failure_count).map(|index| self.seed_count.saturating_sub(index) as f64);
+            seed_counts.take(1000).map(|count| count / (count + pass_count as f64)).product::<f64>()
+        };
+        (1..=MAX_REQUIRED_PASS_COUNT).find(|&pass_count| compute_probability(pass_count) < SIGNIFICANCE_LEVEL)
+    }
+}
+
+impl Findings {
+    /// Returns the schedule for other builds, its rate and its number of trials. `None` if its passes would prove nothing.
+    pub fn plan_recheck(&self) -> Option<(&FaultSchedule, FailureRate, u64)> {
+        let smallest = self.failure_rate.map(|rate| (&self.schedule, rate));
+        let mut schedules =
+            smallest.into_iter().chain(self.larger_schedule.as_ref().map(|(schedule, rate)| (schedule, *rate)));
+        // In some runs a trigger does not fire, or another cause precedes this one.
+        schedules
+            .find_map(|(schedule, rate)| Some((schedule, rate, MIN_TRIAL_COUNT.max(2 * rate.count_required_passes()?))))
+    }
+}
+
+impl Recheck {
+    /// Creates a recheck without runs.
+    pub fn new(cause: CauseKey, campaign: CampaignReference, diagnosed_rate: FailureRate) -> Self {
+        Self { cause, campaign, diagnosed_rate, is_complete: false, run_count: 0, failure_count: 0, pass_count: 0 }
+    }
+
+    /// Counts one run.
+    pub fn add_outcome(&mut self, outcome: &Outcome) {
+        self.run_count += 1;
+        match &outcome.failure {
+            Some(failure) => self.failure_count += u64::from(self.cause.matches_cause(&CauseKey::new(failure))),
+            // A trial whose schedule the test rejects is a pass without events.
+            None => self.pass_count += u64::from(outcome.counters.event_count > 0 && outcome.unfired_fault_count == 0),
+        }
+    }
+
+    /// Returns what its runs prove.
+    pub fn compute_result(&self) -> RecheckResult {
+        match self.diagnosed_rate.count_required_passes() {
+            _ if self.failure_count > 0 => RecheckResult::Present,
+            Some(count) if self.is_complete && self.pass_count >= count => RecheckResult::Absent,
+            _ => RecheckResult::Inconclusive,
+        }
+    }
+}
+
+impl Display for Recheck {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { campaign, diagnosed_rate, run_count, failure_count, pass_count, .. } = self;
+        if !self.is_complete {
+            return write!(formatter, "the diagnosed schedule is running in {campaign}");
+        }
+        write!(formatter, "the diagnosed schedule, which failed {diagnosed_rate} seeds, ")?;
+        write!(formatter, "fails {failure_count} of {run_count} in {campaign}")?;
+        if self.compute_result() == RecheckResult::Inconclusive {
+            write!(formatter, ", but only {pass_count} passed with every fault fired")?;
+        }
+        Ok(())
+    }
+}
+
+impl Diagnosis {
+    /// Names the builds between which the cause appeared, or says why they are unknown.
+    pub fn describe_regression_range(&self) -> String {
+        let describe_unknown = |reason: &str| format!("the build that introduced the cause is unknown: {reason}");
+        let (Some(campaign), Some(findings)) = (&self.subject.campaign, &self.findings) else {
+            return describe_unknown("only the failure of a campaign runs on earlier builds");
+        };
+        if self.state != DiagnosisState::Complete || self.earlier_builds.iter().any(|recheck| !recheck.is_complete) {
+            return "the runs on earlier builds have not ended".into();
+        }
+        let mut oldest_failing_campaign = campaign;
+        for recheck in &self.earlier_builds {
+            match recheck.compute_result() {
+                RecheckResult::Present => oldest_failing_campaign = &recheck.campaign,
+                RecheckResult::Absent => {
+                    return format!("the cause appeared between {} and {oldest_failing_campaign}", recheck.campaign);
+                }
+                RecheckResult::Inconclusive => {}
+            }
+        }
+        describe_unknown(&match self.earlier_builds.last() {
+            _ if findings.plan_recheck().is_none() => {
+                "no schedule fails often enough for passes to prove anything".into()
+            }
+            None => "the farm has no earlier build of the test with these parameters".into(),
+            Some(oldest) if oldest.campaign == *oldest_failing_campaign => {
+                format!("the oldest that was tried, {oldest_failing_campaign}, already has it")
+            }
+            Some(_) => format!("before {oldest_failing_campaign}, too few runs pass with every fault fired"),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rare_failure_needs_more_passes_and_a_single_one_proves_nothing() {
+        for (failure_count, seed_count, expected) in [
+            (100, 100, Some(1)),
+            (4, 4, Some(5)),
+            (50, 100, Some(8)),
+            (3, 100, Some(361)),
+            (1, 100, None),
+            (0, 9, None),
+        ] {
+            let actual = FailureRate { failure_count, seed_count }.count_required_passes();
+            assert_eq!(actual, expected, "{failure_count} of {seed_count}");
+        }
+    }
+}
