@@ -24,6 +24,12 @@ its width and its timeouts, and lists that were not cancelled. A job instead rep
 
 The worker sends the explanation as data, and the coordinator renders it. Stored HTML would have let a worker's token write pages.
 
+## The share
+
+The first version gave the diagnoses a weight of 1/8, and so every idle core. At the end of a night most cores are idle, and waiting trials precede
+duplicates. In the scheduler's test, trials took 75 of 80 cores beside the last 5 seeds of a night, whose second executions and stragglers would then have waited for them.
+The weight became a limit that holds while any campaign is active. The cost is idle cores in that tail. The width of a search follows the limit, divided by the active diagnoses.
+
 ## What is diagnosed
 
 The first plan derived `new` and `returned` from the history at each new cause. Two concurrent campaigns then both have a new cause, and a cause

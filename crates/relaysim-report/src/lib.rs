@@ -30,8 +30,7 @@ pub use history::{
 };
 pub use known_failures::{KnownFailure, KnownFailures};
 pub use page::{
-    render_explanation_page, render_explanation_section, render_failure_section, render_farm_findings,
-    render_report_page,
+    render_diagnosed_failure, render_explanation_page, render_failure_section, render_farm_findings, render_report_page,
 };
 pub use variation::SeedVariation;
 

@@ -24,7 +24,7 @@ pub struct ListArguments {
 
 #[derive(clap::Args)]
 pub struct CancelArguments {
-    /// The campaign's ID, as `farm list` shows it
+    /// The campaign's ID, as `farm list` shows it, or that of a diagnosis
     id: i64,
     /// Also stop the campaigns of the other tests that the same `run` command submitted
     #[arg(long = "all-tests")]

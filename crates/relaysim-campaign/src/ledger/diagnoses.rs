@@ -186,13 +186,18 @@ impl Ledger {
         Ok(query.fetch_one(&self.pool).await? as u64)
     }
 
-    /// Returns why the job of a diagnosis has ended without a result, unless a prune has deleted that job.
-    pub async fn read_diagnosis_error(&self, id: DiagnosisId) -> Result<Option<String>, CampaignError> {
+    /// Returns the job of a diagnosis, unless a prune has deleted that.
+    pub async fn find_diagnosis_job(&self, id: DiagnosisId) -> Result<Option<CampaignId>, CampaignError> {
         let query = sqlx::query_scalar(
             "SELECT job_id FROM diagnoses JOIN campaigns ON campaigns.id = job_id WHERE diagnoses.id = $1",
         );
-        let Some(job_id) = query.bind(id.0).fetch_optional(&self.pool).await? else { return Ok(None) };
-        let status = self.read_status(CampaignId(job_id)).await?;
+        Ok(query.bind(id.0).fetch_optional(&self.pool).await?.map(CampaignId))
+    }
+
+    /// Returns why that job has ended without a result.
+    pub async fn read_diagnosis_error(&self, id: DiagnosisId) -> Result<Option<String>, CampaignError> {
+        let Some(job_id) = self.find_diagnosis_job(id).await? else { return Ok(None) };
+        let status = self.read_status(job_id).await?;
         Ok(status.abandoned_seeds.into_iter().next().map(|seed| seed.last_error).or(status.progress.stop_reason))
     }
 

@@ -174,6 +174,15 @@ impl Ledger {
         Ok(texts.iter().map(|text| serde_json::from_str(text)).collect::<Result<_, _>>()?)
     }
 
+    /// Returns the last rechecks that later campaigns have run for a diagnosis, newest first.
+    pub async fn list_recent_rechecks(&self, id: crate::DiagnosisId) -> Result<Vec<Recheck>, CampaignError> {
+        let query = sqlx::query_scalar::<_, String>(
+            "SELECT recheck FROM rechecks WHERE diagnosis_id = $1 AND is_earlier = 0 ORDER BY campaign_id DESC LIMIT 8",
+        );
+        let texts = query.bind(id.0).fetch_all(&self.pool).await?;
+        Ok(texts.iter().map(|text| serde_json::from_str(text)).collect::<Result<_, _>>()?)
+    }
+
     /// Completes `diagnoses`, which have one test.
     pub(super) async fn add_earlier_builds(&self, diagnoses: &mut [Diagnosis]) -> Result<(), CampaignError> {
         let Some(first) = diagnoses.first() else { return Ok(()) };

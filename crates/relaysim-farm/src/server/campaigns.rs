@@ -169,6 +169,7 @@ pub(super) async fn read_verdicts(
 
 pub(super) async fn cancel_campaign(state: State, Path(id): Path<CampaignId>) -> JsonResult<CampaignProgress> {
     let progress = state.ledger.run_operation(|ledger| async move {
+        let id = ledger.find_diagnosis_job(relaysim_campaign::DiagnosisId(id.0)).await?.unwrap_or(id);
         let progress = ledger.read_progress(id).await?;
         if progress.is_active() {
             ledger.cancel_campaign(&progress.campaign).await?;

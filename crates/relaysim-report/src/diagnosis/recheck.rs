@@ -32,7 +32,8 @@ pub struct Recheck {
 }
 
 /// What a [`Recheck`] says about its build.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+#[strum(serialize_all = "snake_case")]
 pub enum RecheckResult {
     /// It has the cause.
     Present,

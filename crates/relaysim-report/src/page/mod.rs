@@ -37,6 +37,7 @@ struct FailureSection<'a> {
     explanation: &'a Explanation,
     /// Whether `explanation` covers more than the last events, so that its hosts can tell the faults apart.
     is_regenerated: bool,
+    is_shrunk: bool,
     timeline: Vec<TimelineRow>,
     diagram: SequenceDiagram,
     log_tail: &'a [LogLine],
@@ -68,6 +69,7 @@ impl<'a> FailureSection<'a> {
             replay_target,
             explanation,
             is_regenerated,
+            is_shrunk: false,
             timeline: timeline::create_timeline(summary, &explanation.hosts),
             diagram: SequenceDiagram::new(summary, explanation),
             log_tail: &bundle.log_tail[bundle.log_tail.len().saturating_sub(MAX_LOG_LINE_COUNT)..],
@@ -97,15 +99,15 @@ pub fn render_failure_section(bundle: &Bundle, replay_target: &str) -> String {
     FailureSection::new(bundle, &explain_retained_events(bundle), false, replay_target).to_string()
 }
 
-/// Like [`render_failure_section`], with an explanation from a regenerated trace.
-pub fn render_explanation_section(bundle: &Bundle, explanation: &Explanation, replay_target: &str) -> String {
-    FailureSection::new(bundle, explanation, true, replay_target).to_string()
+/// Like [`render_failure_section`], for the smallest failure of a diagnosis.
+pub fn render_diagnosed_failure(bundle: &Bundle, explanation: &Explanation, replay_target: &str) -> String {
+    FailureSection { is_shrunk: true, ..FailureSection::new(bundle, explanation, true, replay_target) }.to_string()
 }
 
 /// Returns the page of a failure, with an explanation from a regenerated trace.
 pub fn render_explanation_page(bundle: &Bundle, explanation: &Explanation, replay_target: &str) -> String {
     let title = format!("{} seed {}", bundle.spec.test, bundle.spec.seed);
-    Page { title: &title, sections: &[render_explanation_section(bundle, explanation, replay_target)] }.to_string()
+    Page { title: &title, sections: &[FailureSection::new(bundle, explanation, true, replay_target)] }.to_string()
 }
 
 /// Returns one page for `reports`. It embeds the quickest failure of the largest groups, read with `read_bundle`.

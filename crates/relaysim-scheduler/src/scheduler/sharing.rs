@@ -35,10 +35,11 @@ const MAX_HOLDER_COUNT: usize = 3;
 /// The limit on the seeds of a campaign that one transaction considers for a duplicate lease.
 const MAX_DUPLICABLE_SEED_COUNT: usize = 4096;
 
-/// The command of the work that nobody waits for. It gets the idle cores, and a small share of the others.
+/// The command of the work that nobody waits for. Its leases are not preempted either, so while another
+/// command is active it also leaves the idle cores to that one's second executions and duplicates.
 pub const BACKGROUND_COMMAND_ID: u32 = 0;
-/// A command of priority 1 gets this multiple of that share.
-pub const BACKGROUND_DIVISOR: u64 = 8;
+/// It then gets the live cores divided by this, or one of several.
+pub const BACKGROUND_DIVISOR: u32 = 8;
 
 /// An active campaign during one grant.
 pub(super) struct Share {
@@ -123,7 +124,8 @@ impl Shares {
     /// Returns the indexes of the shares that satisfy `predicate`, in the order of their claims to the next core: in the
     /// command with the fewest cores for its priority, the campaign with the fewest. A build that `request` has breaks a tie of commands.
     pub fn rank_shares(&self, request: &ExchangeRequest, predicate: impl Fn(&Share) -> bool) -> Vec<usize> {
-        let mut shares = Vec::from_iter(self.shares.iter().enumerate().filter(|(_, share)| predicate(share)));
+        let is_eligible = |share: &Share| predicate(share) && !self.has_reached_limit(share);
+        let mut shares = Vec::from_iter(self.shares.iter().enumerate().filter(|(_, share)| is_eligible(share)));
         let mut needs_download = vec![true; self.commands.len()];
         for (_, share) in shares.iter().filter(|(_, share)| request.cached_builds.contains(&share.build_id)) {
             needs_download[share.command_index] = false;
@@ -132,8 +134,7 @@ impl Shares {
             let command = &self.commands[share.command_index];
             let weighted_count = (command.core_count << 32) / u64::from(command.priority);
             (
-                weighted_count * if command.is_background { BACKGROUND_DIVISOR } else { 1 },
-                command.is_background,
+                weighted_count,
                 needs_download[share.command_index],
                 !share.is_canary,
                 command.tie_breaker,
@@ -148,6 +149,12 @@ impl Shares {
             shares[start_index..].sort_by_key(|(_, share)| share.command_index != oldest_index);
         }
         shares.into_iter().map(|(index, _)| index).collect()
+    }
+
+    fn has_reached_limit(&self, share: &Share) -> bool {
+        let command = &self.commands[share.command_index];
+        let limit = (self.live_core_count / BACKGROUND_DIVISOR).max(u32::from(self.live_core_count > 1));
+        command.is_background && self.commands.len() > 1 && command.core_count >= limit.into()
     }
 
     /// Returns the index of the oldest command, if that has fewer cores than the later ones without a higher priority

@@ -66,15 +66,18 @@ fn oldest_command_keeps_half_against_any_number_without_a_higher_priority() {
 }
 
 #[test]
-fn background_work_gets_the_idle_cores_and_a_ninth_of_the_others() {
-    for (night_seeds, expected) in [("0..1000", 80), ("0..5", 5)] {
+fn background_work_gets_an_eighth_of_the_cores_until_the_last_campaign_has_ended() {
+    for night_seeds in ["0..5", "0..1000"] {
         let fixture = Fixture::new(LONG_LEASES);
+        fixture.describe_worker("a", 80, 0);
         for set_id in 1..4 {
             fixture.submit_campaign(set_id, "0..1000", |_, options| options.command_id = BACKGROUND_COMMAND_ID.into());
         }
         let night = fixture.submit_campaign(4, night_seeds, |_, _| {});
-        let counts = fixture.count_shares(90);
-        assert_eq!((counts[&night.id], counts.values().sum()), (expected, 90));
+        let count_trials = |tasks: Vec<Task>| tasks.iter().filter(|task| task.lease.campaign_id != night.id).count();
+        assert_eq!(count_trials(fixture.acquire_leases("a", 80)), 10);
+        fixture.cancel_campaign(&night);
+        assert_eq!(count_trials(fixture.acquire_leases("b", 80)), 80);
     }
 }
 

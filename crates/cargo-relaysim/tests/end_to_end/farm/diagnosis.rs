@@ -123,6 +123,7 @@ fn night_diagnoses_three_bugs_and_the_next_resolves_the_fixed_one() {
     let get_statuses = |causes: &BTreeMap<_, Value>| [CACHE, EDGE, SESSION].map(|key| causes[key]["status"].clone());
     let (_, causes) = farm.run_night(2, &["--seeds=100..164", "--wait-for-diagnosis"]);
     assert_eq!(get_statuses(&causes), ["ongoing", "resolved", "ongoing"]);
+    assert!(farm.read_url(&causes[EDGE]["diagnosis_page"]).1.contains("(later)</td>\n<td>absent<"));
     assert_eq!(causes[CACHE]["diagnosis_page"], first_causes[CACHE]["diagnosis_page"]);
 
     let (_, causes) = farm.run_night(1, &["--seeds=9..11", "--wait-for-diagnosis"]);
@@ -229,4 +230,33 @@ fn uploaded_failure_gets_one_page_and_a_diagnosis() {
         farm.read_url(&url).0 == 404
     });
     assert_eq!(fs::read_dir(farm.get_path(".relaysim-farm/store/builds")).unwrap().count(), 0);
+}
+
+#[test]
+fn cancelled_diagnosis_is_retried_and_nondeterminism_gets_its_reason() {
+    let mut farm = Farm::new(1);
+    farm.variables.push(("RELAYSIM_NO_DIAGNOSIS", "0".into()));
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let worker = farm.start_worker("a", "[ $seed != 7 ] || [ -e executed ] || { touch executed; mode=fail; }");
+    let options = ["--seeds=7", "--parameter=mode=pass", "--no-diagnosis"];
+    farm.run_campaign(&options).assert_exit_code(3);
+    drop(worker);
+    let id = farm.list_campaigns()[0]["id"].to_string();
+    let client = Process::spawn(&mut farm.create_command(&["farm", "diagnose", &id]));
+    let read_diagnosis = || {
+        let history = farm.send_request(TOKEN, &format!("GET /api/history/{id}"), &[]).1;
+        serde_json::from_str::<Value>(&history).unwrap()["diagnoses"][0].clone()
+    };
+    wait_until(|| read_diagnosis()["id"].is_i64());
+    let diagnosis_id = read_diagnosis()["id"].to_string();
+    // Its job starts once its bundle is copied.
+    wait_until(|| farm.run_relaysim(&["farm", "cancel", &diagnosis_id]).exit_code == Some(0));
+    client.wait_for_exit().assert_exit_code(3).assert_contains("diagnosis (failed)");
+    assert!(farm.send_request(TOKEN, &format!("GET /diagnoses/{diagnosis_id}"), &[]).1.contains("was cancelled"));
+
+    let _worker = farm.start_worker("b", "");
+    let output = farm.run_relaysim(&["farm", "diagnose", &id]).assert_exit_code(3);
+    let output =
+        output.assert_contains(&format!("diagnosis (complete): http://{}/diagnoses/{diagnosis_id}", farm.addresses[0]));
+    output.assert_contains("The schedule is not shrunk: the bundle records nondeterminism");
 }

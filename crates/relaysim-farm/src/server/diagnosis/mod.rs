@@ -122,7 +122,7 @@ async fn list_available_workers(state: State) -> JsonResult<Vec<WorkerStatus>> {
         Ok((ledger.list_workers().await?, ledger.list_campaigns(1).await?, ledger.count_active_diagnoses().await?))
     });
     let (mut workers, campaigns, diagnosis_count) = rows.await?;
-    let divisor = if campaigns.iter().any(CampaignProgress::is_active) { BACKGROUND_DIVISOR + 1 } else { 1 };
+    let divisor = if campaigns.iter().any(CampaignProgress::is_active) { BACKGROUND_DIVISOR.into() } else { 1 };
     workers.retain(|worker| worker.is_live);
     workers.truncate(workers.len().div_ceil((divisor * diagnosis_count.max(1)) as usize));
     Ok(Json(workers))

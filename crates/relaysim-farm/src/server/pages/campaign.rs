@@ -8,7 +8,7 @@ use axum::extract::{Path, Query};
 use axum::http::{HeaderMap, Uri};
 use axum::response::Html;
 use relaysim_campaign::{CampaignError, CampaignId, CampaignProgress, CampaignStatus, VerdictCursor, VerdictSelection};
-use relaysim_report::{CampaignSummary, CauseKey};
+use relaysim_report::{CampaignSummary, CauseKey, DiagnosisState};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +60,7 @@ struct CampaignPage<'a> {
     /// `None` unless the campaign is active.
     activity: Option<Activity>,
     findings: String,
+    has_active_diagnosis: bool,
 }
 
 struct Activity {
@@ -148,7 +149,9 @@ pub(in crate::server) async fn render_campaign(
         verdicts_per_second: cached.measure_rate(progress, history.last_request),
     });
     let findings = relaysim_report::render_farm_findings(&report, MAX_CAUSE_COUNT);
-    Ok(Html(CampaignPage { progress, status: &status, activity, findings }.to_string()))
+    let has_active_diagnosis = history.has_diagnosis_request
+        || report.failure_groups.iter().any(|group| group.diagnosis.state == Some(DiagnosisState::Active));
+    Ok(Html(CampaignPage { progress, status: &status, activity, findings, has_active_diagnosis }.to_string()))
 }
 
 pub(in crate::server) async fn render_failed_seeds(

@@ -10,7 +10,7 @@ use axum::http::{HeaderMap, Uri, header};
 use axum::response::{Html, IntoResponse};
 use relaysim_campaign::{CampaignError, DiagnosisId};
 use relaysim_format::{Bundle, format_schedule};
-use relaysim_report::{Diagnosis, DiagnosisState, render_explanation_section, render_failure_section};
+use relaysim_report::{Diagnosis, DiagnosisState, Recheck, render_diagnosed_failure, render_failure_section};
 
 #[derive(Template)]
 #[template(path = "diagnosis.html")]
@@ -18,6 +18,8 @@ struct DiagnosisPage {
     diagnosis: Diagnosis,
     /// Why it has failed.
     error: Option<String>,
+    /// The rechecks of the latest campaigns, and then those of earlier builds.
+    rechecks: Vec<Recheck>,
     /// The smallest failure so far.
     section: String,
 }
@@ -35,18 +37,19 @@ pub(in crate::server) async fn render_diagnosis(
             _ => None,
         };
         let key = diagnosis.findings.as_ref().map_or(&diagnosis.original_key, |findings| &findings.bundle_key).clone();
-        Ok((diagnosis, error, ledger.read_explanation(id, &key).await?, key))
+        let rechecks = [ledger.list_recent_rechecks(id).await?, diagnosis.earlier_builds.clone()].concat();
+        Ok((diagnosis, error, rechecks, ledger.read_explanation(id, &key).await?, key))
     });
-    let (diagnosis, error, explanation, key) = rows.await?;
+    let (diagnosis, error, rechecks, explanation, key) = rows.await?;
     let bundle_url = format_origin(&state, &uri, &headers) + &format_bundle_path(&key);
     let bytes = download_bundle(state, Path(key)).await?;
     let render_page = move || {
         let bundle = Bundle::decode(&bytes).map_err(|error| CampaignError::DamagedObject(error.to_string()))?;
         let section = match explanation {
-            Some(explanation) => render_explanation_section(&bundle, &explanation, &bundle_url),
+            Some(explanation) => render_diagnosed_failure(&bundle, &explanation, &bundle_url),
             None => render_failure_section(&bundle, &bundle_url),
         };
-        Ok(Html(DiagnosisPage { diagnosis, error, section }.to_string()))
+        Ok(Html(DiagnosisPage { diagnosis, error, rechecks, section }.to_string()))
     };
     tokio::task::spawn_blocking(render_page).await.map_err(CampaignError::from)?
 }
