@@ -22,7 +22,7 @@ const TRAPPED_MNEMONICS: &[Mnemonic] = {
     use Mnemonic::*;
     &[
         Syscall, Cpuid, Xgetbv, Rdtsc, Rdtscp, Rdpru, Rdrand, Rdseed, Rdpid, Rcpps, Rcpss, Rsqrtps, Rsqrtss, Vrcpps,
-        Vrcpss, Vrsqrtps, Vrsqrtss, F2xm1, Fyl2x, Fyl2xp1, Fsin, Fcos, Fsincos, Fptan, Fpatan,
+        Vrcpss, Vrsqrtps, Vrsqrtss, F2xm1, Fyl2x, Fyl2xp1, Fsin, Fcos, Fsincos, Fptan, Fpatan, Pause,
     ]
 };
 /// The start of the names of glibc's functions that format a floating-point number, and can execute `tzcnt` on 0.
@@ -31,7 +31,7 @@ const FLOAT_FORMATTER_PREFIX: &str = "__printf_fp";
 const SIGNAL_RETURN_SYMBOL: &str = "__restore_rt";
 const TWO_BYTE_NOP: [u8; 2] = [0x66, 0x90];
 
-/// Fills the guard's table of instructions in the executable at `path`, and removes its `pause` instructions. A second call changes nothing.
+/// Fills the guard's table of instructions in the executable at `path`, and removes the `pause` instructions of Rust. A second call changes nothing.
 pub fn record_instruction_sites(path: &Path) -> Result<(), BuildError> {
     write_table(path).with_path("record the instruction addresses of", path)
 }
@@ -177,7 +177,7 @@ fn find_sites(executable: &object::File<'_>) -> ([Vec<u32>; 2], Vec<u64>) {
                     pause_offsets
                         .extend(section.file_range().map(|(start, _)| start + instruction.ip() - section.address()));
                 }
-                if is_trapped(instruction) {
+                if is_trapped(instruction) && !(is_rust && instruction.code() == Code::Pause) {
                     sites.push(instruction.ip32());
                 } else if let target @ 1.. = instruction.near_branch_target() {
                     code_ranges.extend(labels.remove_entry(&target));

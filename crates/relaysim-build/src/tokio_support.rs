@@ -19,12 +19,19 @@ const PREEMPTION: &[(&str, &str)] = &[(
      return Poll::Pending; } %",
 )];
 
+const TRY_LOCK: &[(&str, &str)] = &[(
+    "match self.s.try_acquire(",
+    "relaysim_core::preemption_points::handle_try_lock(&self.s as *const _ as usize); %",
+)];
+
 /// The first three make `AsyncFd` and the Unix sockets get the current runtime from the overlay's `registration.rs`.
 pub(crate) const EDITS: &[Edit] = &[
     Edit::Replace("runtime/io/mod.rs", &[("mod registration;", "pub(crate) %")]),
     Edit::Replace("io/async_fd.rs", SCHEDULER_IMPORT),
     Edit::Replace("io/poll_evented.rs", SCHEDULER_IMPORT),
     Edit::Replace("sync/batch_semaphore.rs", PREEMPTION),
+    Edit::Replace("sync/mutex.rs", TRY_LOCK),
+    Edit::Replace("sync/rwlock.rs", TRY_LOCK),
     // A loop of `try_lock` calls can wait for a preempted thread.
     Edit::Replace(
         "sync/batch_semaphore.rs",

@@ -3,7 +3,7 @@
 use relaysim_model::{Branch, Checkpoint, FaultSchedule, RunSummary, TaskDescription, TraceRecord};
 use relaysim_prefetch::HeapScanner;
 use std::ffi::OsString;
-use std::sync::atomic::{AtomicPtr, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 
 type EventHook = fn(u64, TraceRecord, &[u8], &[u8]);
 type CommandLineHook = fn(&[OsString], &[(OsString, OsString)]);
@@ -55,6 +55,8 @@ pub struct PreemptionPoints {
     pub countdowns: &'static AtomicPtr<u16>,
     /// The number of locks that the running thread holds, and the sum of their addresses.
     pub held_locks: &'static AtomicUsize,
+    /// While it is set, spin hints, and the locks and synchronizing reads of dependencies, are reported.
+    pub has_preempted_thread: &'static AtomicBool,
 }
 
 impl PreemptionPoints {

@@ -17,7 +17,7 @@ pub fn handle_preemption_point(index: usize, site: &'static Location<'static>, a
     if index == ITERATION_INDEX {
         return with_idle_world(|world| world.executor.count_iterations()).unwrap_or(());
     }
-    match count_spin(true) {
+    match count_spin(Some(address)) {
         Spin::Unlikely => {}
         Spin::Possible { interval } => return with_world(|world| world.executor.restart_countdown(index, interval)),
         Spin::Due => return yield_to_preempted_threads(),
@@ -25,22 +25,19 @@ pub fn handle_preemption_point(index: usize, site: &'static Location<'static>, a
     let sample_site =
         |World { executor, .. }: &mut World| executor.sample_site(index).filter(|_| executor.may_preempt_thread());
     let Some(mut rng) = with_idle_world(sample_site).flatten() else { return };
-    let Some((lock_count, lock_address)) = find_held_locks() else { return };
+    let Some((lock_count, _)) = find_held_locks() else { return };
     // Time must not pass while a lock is held, because an invariant cannot wait for it.
     let can_deschedule = lock_count == 0 && with_world(|world| world.executor.can_deschedule_thread());
     let is_preempted = with_world(|World { executor, .. }| {
         (can_deschedule || lock_count <= 1 && executor.can_switch_thread())
             && executor.draw_site_preemption(index, &mut rng)
             && executor.is_own_address(address)
-            && (lock_count == 0 || executor.is_own_address(lock_address))
+            && executor.holds_only_own_lock()
     });
     if is_preempted && can_deschedule {
         deschedule_thread(Some(site), rng);
     } else if is_preempted {
         record_preemption(Some(site), 0);
-        if lock_count > 0 {
-            with_world(|world| world.executor.record_preempted_lock());
-        }
         yield_in_state(ThreadState::Switched);
     }
 }
@@ -56,7 +53,8 @@ pub fn handle_clock_read() {
 #[cold]
 fn preempt_clock_read() {
     let draw_preemption = |World { executor, .. }: &mut World| {
-        let is_possible = executor.has_preemption_points() && executor.can_deschedule_thread();
+        let is_possible =
+            executor.has_preemption_points() && executor.can_deschedule_thread() && executor.holds_only_own_lock();
         let mut rng = is_possible.then(|| executor.sample_clock_read())??;
         executor.draw_site_preemption(CLOCK_SITE_INDEX, &mut rng).then_some(rng)
     };
@@ -77,18 +75,34 @@ pub fn may_have_preempted_lock() -> bool {
     with_idle_world(|world| world.executor.may_have_preempted_lock()) == Some(true)
 }
 
+/// Precedes a `try_lock` of the tokio lock at `address`, whose guard does not count as a held lock.
+pub fn handle_try_lock(address: usize) {
+    if can_wait() {
+        with_world(|world| world.executor.record_try_lock(address));
+    }
+}
+
 /// Counts an iteration of what may be a spin loop. After many, the preempted threads of the process continue.
 pub fn handle_spin() {
-    if matches!(count_spin(false), Spin::Due) {
+    if matches!(count_spin(None), Spin::Due) {
+        yield_to_preempted_threads();
+    }
+}
+
+/// Counts a lock or a synchronizing read at `site` of a dependency, with which a loop without a spin hint may wait.
+pub fn handle_dependency_read(site: &'static Location<'static>) {
+    let count_read = |World { executor, timeline, .. }: &mut World| {
+        executor.may_spin() && executor.count_dependency_read(timeline.counters.poll_count, site)
+    };
+    if with_idle_world(count_read) == Some(true) {
         yield_to_preempted_threads();
     }
 }
 
 #[inline]
-fn count_spin(is_sample: bool) -> Spin {
+fn count_spin(address: Option<usize>) -> Spin {
     let count_spin = |World { executor, timeline, .. }: &mut World| {
-        (executor.has_preempted_thread() && executor.has_preemption_points())
-            .then(|| executor.count_spin(timeline.counters.poll_count, is_sample))
+        executor.may_spin().then(|| executor.count_spin(timeline.counters.poll_count, address))
     };
     with_idle_world(count_spin).flatten().unwrap_or(Spin::Unlikely)
 }

@@ -25,7 +25,7 @@ use std::os::unix::net::SocketAddr as UnixAddress;
 use std::panic::{Location, PanicHookInfo};
 use std::ptr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicPtr, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 use std::time::Duration;
 
 /// The backlog that std passes for a TCP listener. That of a Unix listener is the maximum.
@@ -45,14 +45,16 @@ pub fn install_preemption_points() -> PreemptionPoints {
     let handlers = facade::Handlers {
         handle_point: preemption_points::handle_preemption_point,
         handle_spin: preemption_points::handle_spin,
+        handle_dependency_read: preemption_points::handle_dependency_read,
     };
     // SAFETY: only the harness calls this function, and the core stores only addresses of its countdowns.
     let countdowns = unsafe { facade::install_handlers(handlers) };
-    // SAFETY: both are statics, and the facade's atomics are transparent wrappers of the real ones.
+    // SAFETY: all are statics, and the facade's atomics are transparent wrappers of the real ones.
     unsafe {
         PreemptionPoints {
             countdowns: AtomicPtr::from_ptr(countdowns.as_ptr()),
             held_locks: AtomicUsize::from_ptr(facade::HELD_LOCKS.as_ptr()),
+            has_preempted_thread: AtomicBool::from_ptr(facade::HAS_PREEMPTED_THREAD.as_ptr()),
         }
     }
 }

@@ -51,6 +51,8 @@ pub trait Isolation: Sync {
     /// Ends the set-up. `find_declaration` receives the name of each variable.
     fn apply_declarations(&self, find_declaration: &mut dyn FnMut(&str) -> Option<Sharing>)
     -> Result<(), Box<Failure>>;
+    /// Whether a declaration has given all threads one copy of a thread-local.
+    fn has_shared_thread_local(&self) -> bool;
     /// Creates a process whose statics have their initial values. `seed` seeds its generators.
     fn create_process(&self, seed: u64) -> ProcessSlot;
     /// Runs the constructors that a new process needs. They are code under test.

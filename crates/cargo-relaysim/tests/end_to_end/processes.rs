@@ -27,6 +27,7 @@ const SOURCES: &[(&str, &str)] = &[
     ("limits", include_str!("sources/processes/limits.rs")),
     ("loopback", include_str!("sources/processes/loopback.rs")),
     ("panics", include_str!("sources/processes/panics.rs")),
+    ("preemption", include_str!("sources/processes/preemption.rs")),
     ("races", include_str!("sources/processes/races.rs")),
     ("signals", include_str!("sources/processes/signals.rs")),
     ("threads", include_str!("sources/processes/threads.rs")),
@@ -87,6 +88,15 @@ fn check_preempted_runs(project: &Project, verdicts: &[Value]) {
     assert_eq!(project.run_campaign(&arguments).parse_verdicts()[0]["trace_hash"], verdict["trace_hash"]);
     let replay = project.run_relaysim(&["replay", verdict["bundle"].as_str().unwrap(), "--log=debug"]);
     replay.assert_exit_code(0).assert_contains("the count was 0").assert_contains("a preempted thread holds a lock");
+    for verdict in verdicts
+        .iter()
+        .filter(|verdict| verdict["test"] == "preemption::run_with_locks_in_log_arguments_fails")
+        .take(12)
+    {
+        let replay = project.run_relaysim(&["replay", verdict["bundle"].as_str().unwrap(), "--log=info"]);
+        let replay = replay.assert_exit_code(0).assert_contains("INFO sim::preemption");
+        assert!(!replay.stderr.contains("warning"), "{}", replay.stderr);
+    }
 
     let bundle = find_failure("races::update_of_an_atomic_fails_by_seed")["bundle"].as_str().unwrap();
     let line_index = include_str!("sources/processes/races.rs").lines().position(|line| line.contains("counter.store"));

@@ -10,9 +10,10 @@ use super::scheduler::PendingWake;
 use super::threads::{ThreadPool, ThreadState};
 use crate::task_key::TaskKey;
 use crate::timeline::Timeline;
-use relaysim_model::{EventKind, HostId};
+use relaysim_model::{EventKind, Failure, FailureKind, HostId};
 use rustc_hash::FxHashMap;
 use std::panic::Location;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Bounds the stacks and thread-locals of one incarnation.
 const MAX_PARALLEL_POLLS: usize = 256;
@@ -22,6 +23,10 @@ const PREEMPTION_INTERVAL: u64 = 8;
 const MAX_SPIN_COUNT: u32 = 8;
 /// The operations between two such samples. Each yield adds a quarter, so that two long loops do not yield to each other forever.
 const MIN_SPIN_INTERVAL: u16 = 8;
+/// After this many operations of one poll, a loop yields even where no point would preempt it.
+const MAX_LOOP_OPERATION_COUNT: u32 = 1 << 16;
+/// The sites of dependencies whose reads a poll counts at one time.
+const MAX_READ_SITE_COUNT: usize = 112;
 /// A process with this many polls at one instant may be waiting for a descheduled thread.
 const MAX_SPIN_POLL_COUNT: u64 = 1024;
 
@@ -45,8 +50,10 @@ pub(crate) struct ProcessPreemption {
     pub(crate) wake_count: u64,
     /// The latest instant at which one of its threads was [`ThreadState::Switched`].
     switch_ns: Option<u64>,
-    /// The latest instant at which such a thread held a lock.
-    held_lock_ns: Option<u64>,
+    /// An instant, and the threads that a preemption in it keeps suspended while they hold or wait for a lock.
+    lock_users: (u64, usize),
+    /// The latest poll that has called `try_lock` on a tokio lock of the test.
+    test_lock_poll: Option<(u64, u64)>,
     /// What the yields since its latest preemption have added to [`MIN_SPIN_INTERVAL`].
     spin_backoff: u16,
 }
@@ -67,7 +74,7 @@ pub(crate) struct Preemption {
     /// The instant at which a poll was last preempted.
     preemption_ns: Option<u64>,
     /// At least the number of threads that are neither running nor [`ThreadState::Blocked`].
-    pub(super) thread_count: usize,
+    thread_count: usize,
     /// The number of threads that are [`ThreadState::Switched`].
     switched_count: usize,
     /// The pending triggers of the set-up function that each host can fire, and whose faults precede any other poll.
@@ -76,6 +83,8 @@ pub(crate) struct Preemption {
     pub(crate) fault_count: usize,
     /// The number of a poll, and its spins.
     spins: (u64, u32),
+    /// The number of a poll, and its reads by the address of each site of a dependency.
+    dependency_reads: (u64, FxHashMap<usize, u32>),
     pub(super) countdowns: CountdownTables,
     /// The index of the process whose locks `PreemptionPoints::held_locks` counts.
     pub(super) lock_owner_index: u32,
@@ -180,6 +189,7 @@ impl Executor {
             && preempted_count + 1
                 < core_count.filter(|_| is_on_default_worker).unwrap_or(usize::MAX).min(MAX_PARALLEL_POLLS)
             && !(self.is_on_shared_worker() && self.has_waiting_pinned_task())
+            && !self.has_shared_thread_local()
     }
 
     /// Whether the running thread is one that any task of the process can get.
@@ -196,6 +206,7 @@ impl Executor {
             && self.get_current_owner() == self.current_incarnation
             && self.current_task.is_some_and(|task| !self.get_affinity(task).is_pinned())
             && self.get_current_process().threads.suspended.len() < MAX_PARALLEL_POLLS
+            && !self.has_shared_thread_local()
     }
 
     pub(crate) fn get_max_preemption_delay_ns(&mut self) -> u64 {
@@ -235,36 +246,125 @@ impl Executor {
             && !(self.has_idle_thread(ThreadPool::Preempted) && self.has_idle_thread(ThreadPool::Descheduled))
     }
 
-    /// Precedes the preemption of a thread that holds a lock.
-    pub(crate) fn record_preempted_lock(&mut self) {
-        self.get_current_process().preemption.held_lock_ns = Some(self.instant_ns);
+    /// Adds `change` to the number of threads that are neither running nor [`ThreadState::Blocked`].
+    pub(super) fn count_preempted_threads(&mut self, change: isize) {
+        self.preemption.thread_count = self.preemption.thread_count.strict_add_signed(change);
+        if let Some(points) = self.hooks.preemption_points {
+            // A read must not allocate, because it can be one of the allocator.
+            let counts = &mut self.preemption.dependency_reads.1;
+            counts.reserve(MAX_READ_SITE_COUNT - counts.len());
+            points.has_preempted_thread.store(self.preemption.thread_count > 0, Relaxed);
+        }
+    }
+
+    /// Whether the running thread holds no lock, or only one of its own process. The test's locks must not be seen held.
+    pub(crate) fn holds_only_own_lock(&self) -> bool {
+        let test_lock_poll =
+            self.find_process(self.current_incarnation).and_then(|process| process.preemption.test_lock_poll);
+        match self.find_held_locks() {
+            _ if test_lock_poll.is_some_and(|poll| poll == self.identify_poll()) => false,
+            None | Some((0, _)) => true,
+            Some((lock_count, address)) => lock_count == 1 && self.is_own_address(address),
+        }
+    }
+
+    /// Keeps the rest of the current poll from being preempted, unless the tokio lock at `address` is one of its process.
+    pub(crate) fn record_try_lock(&mut self, address: usize) {
+        if self.hooks.preemption_points.is_some() && !self.is_own_address(address) {
+            self.get_current_process().preemption.test_lock_poll = Some(self.identify_poll());
+        }
+    }
+
+    /// Returns the instant, and the index of the current poll among those of its process in that instant.
+    fn identify_poll(&self) -> (u64, u64) {
+        (self.instant_ns, self.get_incarnation(self.current_incarnation).instant_poll_count)
+    }
+
+    /// Whether the threads of a process can borrow one `RefCell`, which a preemption would let them do at the same time.
+    fn has_shared_thread_local(&self) -> bool {
+        self.hooks.isolation.is_some_and(|isolation| isolation.has_shared_thread_local())
+    }
+
+    /// Follows the suspension of the running thread. Returns the instant, if [`Self::remove_lock_user`] must follow.
+    #[cold]
+    pub(super) fn add_lock_user(&mut self, holds_lock: bool) -> Option<u64> {
+        let (state, instant_ns) = (self.blocking.thread.suspension_state, self.instant_ns);
+        let users = &mut self.get_current_process().preemption.lock_users;
+        let user_count = if users.0 == instant_ns { users.1 } else { 0 };
+        let is_user = match state {
+            // The slow path of a lock can yield with a part of that lock.
+            ThreadState::Blocked => holds_lock && user_count > 0,
+            ThreadState::Contending => user_count > 0,
+            _ => holds_lock,
+        };
+        *users = (instant_ns, user_count + usize::from(is_user));
+        is_user.then_some(instant_ns)
+    }
+
+    pub(super) fn remove_lock_user(&mut self, instant_ns: u64) {
+        let users = &mut self.get_current_process().preemption.lock_users;
+        users.1 -= usize::from(users.0 == instant_ns);
     }
 
     /// Whether a preempted thread of the current process, or one that has waited for it, may hold a lock.
     pub(crate) fn may_have_preempted_lock(&self) -> bool {
-        let process = self.find_process(self.current_incarnation);
-        process.is_some_and(|process| process.preemption.held_lock_ns == Some(self.instant_ns))
-            && !self.has_idle_thread(ThreadPool::Preempted)
+        let users = self.find_process(self.current_incarnation).map(|process| process.preemption.lock_users);
+        users.is_some_and(|(instant_ns, user_count)| instant_ns == self.instant_ns && user_count > 0)
     }
 
-    /// Counts a sample, or else a spin hint, of the poll with the number `poll_count`. Its process has a preempted thread.
-    pub(crate) fn count_spin(&mut self, poll_count: u64, is_sample: bool) -> Spin {
+    /// Whether the running code can wait in a loop for a preempted thread, and yield to it.
+    #[inline]
+    pub(crate) fn may_spin(&self) -> bool {
         // Only the spins of a thread that can be suspended occur in every execution of a seed.
-        if self.hooks.can_suspend_stack.is_some_and(|can_suspend| !can_suspend()) {
-            return Spin::Unlikely;
-        }
+        self.has_preempted_thread()
+            && self.has_preemption_points()
+            && self.hooks.can_suspend_stack.is_none_or(|can_suspend| can_suspend())
+    }
+
+    /// Counts a sample of the point at `address`, or else a spin hint, of the poll with the number `poll_count`.
+    pub(crate) fn count_spin(&mut self, poll_count: u64, address: Option<usize>) -> Spin {
         let interval = MIN_SPIN_INTERVAL.saturating_add(self.get_current_process().preemption.spin_backoff);
         let earlier_count = if self.preemption.spins.0 == poll_count { self.preemption.spins.1 } else { 0 };
-        let count = earlier_count + if is_sample { interval.into() } else { 1 };
-        self.preemption.spins = (poll_count, count % (MAX_SPIN_COUNT * u32::from(interval)));
+        let count = earlier_count + if address.is_some() { interval.into() } else { 1 };
+        self.preemption.spins = (poll_count, count);
+        let is_point = || self.holds_only_own_lock() && address.is_none_or(|address| self.is_own_address(address));
         match count / u32::from(interval) {
-            ..=3 => Spin::Unlikely,
-            MAX_SPIN_COUNT.. if !self.list_preempted_tasks(self.current_incarnation, true).is_empty() => {
-                let backoff = &mut self.get_current_process().preemption.spin_backoff;
-                *backoff = backoff.saturating_add(interval / 4);
-                Spin::Due
+            ..=3 => return Spin::Unlikely,
+            MAX_SPIN_COUNT.. if count >= MAX_LOOP_OPERATION_COUNT || is_point() => self.preemption.spins.1 = 0,
+            _ => return Spin::Possible { interval },
+        }
+        if self.list_preempted_tasks(self.current_incarnation, true).is_empty() {
+            return Spin::Possible { interval };
+        }
+        let backoff = &mut self.get_current_process().preemption.spin_backoff;
+        *backoff = backoff.saturating_add(interval / 4);
+        Spin::Due
+    }
+
+    /// Counts a read at `site` of the poll with the number `poll_count`. Returns whether the loop around it must yield.
+    ///
+    /// Each site has its own count, because the reads at others, as of a lazy static, can depend on the shards.
+    pub(crate) fn count_dependency_read(&mut self, poll_count: u64, site: &'static Location<'static>) -> bool {
+        let (counted_poll, counts) = &mut self.preemption.dependency_reads;
+        if std::mem::replace(counted_poll, poll_count) != poll_count || counts.len() == MAX_READ_SITE_COUNT {
+            counts.clear();
+        }
+        let count = counts.entry(std::ptr::from_ref(site).addr()).or_default();
+        *count = (*count + 1) % MAX_LOOP_OPERATION_COUNT;
+        *count == 0 && !is_simulator_site(site) && !self.list_preempted_tasks(self.current_incarnation, true).is_empty()
+    }
+
+    /// Explains a failure that a preemption can cause in correct code: an unseen spin loop, or a `RefCell` of two threads.
+    pub(crate) fn annotate_preemption(&self, failure: &mut Failure) {
+        let remedy = match failure.kind {
+            FailureKind::Hang => "a loop that waits for it must call std::hint::spin_loop",
+            FailureKind::Panic if failure.message.starts_with("RefCell already") => {
+                "use a Mutex for a value of two threads"
             }
-            _ => Spin::Possible { interval },
+            _ => return,
+        };
+        if self.current_task.is_some() && self.has_preempted_thread() {
+            failure.notes.push(format!("another thread of the process is preempted; {remedy}"));
         }
     }
 
@@ -364,7 +464,7 @@ impl Executor {
 
     /// Follows the resumption of the thread of `task` from `state`.
     pub(super) fn finish_preemption(&mut self, task: TaskKey, state: ThreadState) {
-        self.preemption.thread_count -= 1;
+        self.count_preempted_threads(-1);
         self.preemption.urgent_tasks.retain(|&other| other != task);
         self.preemption.contending_tasks.retain(|&other| other != task);
         if state == ThreadState::Cancelled {
@@ -386,7 +486,7 @@ impl Executor {
             if let Some(thread) = self.find_thread(task) {
                 thread.state = ThreadState::Blocked;
                 let pools = std::mem::take(&mut thread.preemption_pools);
-                self.preemption.thread_count -= 1;
+                self.count_preempted_threads(-1);
                 pools.iter().for_each(|&pool| self.release_pool(self.slots[task.index()].owner, pool));
             }
         }
@@ -413,4 +513,10 @@ impl Executor {
         self.preemption.urgent_tasks.extend(&tasks);
         !tasks.is_empty()
     }
+}
+
+/// Whether `site` is in a crate of the simulator, whose locks protect state that all threads use.
+fn is_simulator_site(site: &Location<'_>) -> bool {
+    let directory = site.file().rsplit_once("/src/").and_then(|(path, _)| path.rsplit('/').next());
+    directory.is_some_and(|name| name.starts_with("relaysim"))
 }

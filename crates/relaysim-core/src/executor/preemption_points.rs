@@ -78,6 +78,14 @@ struct Site {
 #[derive(Default)]
 pub(super) struct PreemptionSites(FxHashMap<usize, Site>);
 
+/// The locks of a suspended thread.
+pub(crate) struct HeldLocks {
+    /// Its value of `PreemptionPoints::held_locks`.
+    word: usize,
+    /// The result of [`Executor::add_lock_user`].
+    user_instant_ns: Option<u64>,
+}
+
 impl Executor {
     /// Makes the points of the running code use the countdowns and the held locks of the current incarnation.
     #[inline(always)]
@@ -109,15 +117,22 @@ impl Executor {
         Some((locks >> PreemptionPoints::LOCK_COUNT_SHIFT, locks % (1 << PreemptionPoints::LOCK_COUNT_SHIFT)))
     }
 
-    /// Precedes the suspension of the running thread. [`Self::restore_held_locks`] receives the result.
+    /// Follows [`Self::suspend_thread`]. [`Self::restore_held_locks`] receives the result.
     #[inline]
-    pub(crate) fn take_held_locks(&self) -> usize {
-        self.hooks.preemption_points.map_or(0, |points| points.held_locks.swap(0, Relaxed))
+    pub(crate) fn take_held_locks(&mut self) -> HeldLocks {
+        let word = self.hooks.preemption_points.map_or(0, |points| points.held_locks.swap(0, Relaxed));
+        HeldLocks {
+            word,
+            user_instant_ns: self.has_preempted_in_instant().then(|| self.add_lock_user(word != 0)).flatten(),
+        }
     }
 
     #[inline]
-    pub(crate) fn restore_held_locks(&self, locks: usize) {
-        self.hooks.preemption_points.inspect(|points| _ = points.held_locks.fetch_add(locks, Relaxed));
+    pub(crate) fn restore_held_locks(&mut self, locks: HeldLocks) {
+        self.hooks.preemption_points.inspect(|points| _ = points.held_locks.fetch_add(locks.word, Relaxed));
+        if let Some(instant_ns) = locks.user_instant_ns {
+            self.remove_lock_user(instant_ns);
+        }
     }
 
     /// Keeps the points of the running code from counting, until the next call of [`Self::select_countdowns`].

@@ -275,7 +275,9 @@ impl Executor {
             _ => &[ThreadPool::Preempted, ThreadPool::Pinned],
         };
         preemption_pools.iter().for_each(|&pool| self.occupy_pool(owner, pool));
-        self.preemption.thread_count += usize::from(state != ThreadState::Blocked);
+        if state != ThreadState::Blocked {
+            self.count_preempted_threads(1);
+        }
         if preemption_pools.contains(&ThreadPool::Preempted) {
             self.record_preemption(task, state);
         }

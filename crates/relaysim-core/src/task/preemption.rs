@@ -3,7 +3,7 @@
 use super::blocking::{can_suspend, can_wait, wait_for_future};
 use super::thread_pool::occupy_runtime_thread;
 use crate::executor::ThreadState;
-use crate::world::{try_with_world, with_world};
+use crate::world::{World, try_with_world, with_world};
 use std::future::poll_fn;
 use std::panic::Location;
 use std::task::Poll;
@@ -20,7 +20,8 @@ pub fn offer_preemption() -> Poll<()> {
 
 #[cold]
 fn preempt_poll() -> Poll<()> {
-    if std::thread::panicking() || !can_suspend() || !with_world(|world| world.executor.has_free_worker()) {
+    let is_possible = |World { executor, .. }: &mut World| executor.has_free_worker() && executor.holds_only_own_lock();
+    if std::thread::panicking() || !can_suspend() || !with_world(is_possible) {
         return Poll::Ready(());
     }
     record_preemption(None, 0);

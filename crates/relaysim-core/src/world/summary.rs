@@ -134,6 +134,7 @@ pub(crate) fn summarize_run_until(world: &World, mut result: RunResult, end: Tra
         }
         world.annotate_memory_limit(failure);
         world.executor.annotate_teardown_failure(failure);
+        world.executor.annotate_preemption(failure);
         world.executor.annotate_lock_wait(failure, |task| world.hosts.describe_task(&world.executor, task));
         failure.truncate_message();
     }

@@ -335,6 +335,10 @@ impl Isolation for ProcessIsolation {
         with_state(|state| state.prefetch_inspection(thread));
     }
 
+    fn has_shared_thread_local(&self) -> bool {
+        with_state(|state| state.threads.shared_symbols.iter().any(|symbol| symbol.class.is_declarable())) == Some(true)
+    }
+
     fn count_thread_slots(&self) -> u32 {
         with_state(|state| state.threads.count_slots()).expect(MISSING_TABLE_MESSAGE)
     }

@@ -36,6 +36,11 @@ pub unsafe fn emulate_futex(
     }
 }
 
+#[cfg(target_arch = "x86_64")]
+pub fn is_wait(operation: c_int) -> bool {
+    matches!(operation & FUTEX_CMD_MASK, FUTEX_WAIT | FUTEX_WAIT_BITSET)
+}
+
 /// Returns the time that remains of a wait whose timeout argument is `time`.
 fn convert_timeout(operation: c_int, time: libc::timespec) -> Duration {
     if !state::get_active_hooks().is_some_and(|hooks| (hooks.is_std_virtualized)()) {
@@ -52,7 +57,7 @@ fn wait_until_woken(word: &AtomicU32, timeout: Option<Duration>) -> CallResult {
         Escape::BlockingWait.report("a wait on a lock, condition variable or blocking channel")
     };
     if !can_suspend_stack() {
-        Escape::UnsupportedWait.report("a wait on a lock in C code, inline assembly or a log statement");
+        Escape::UnsupportedWait.report("a wait on a lock in a log statement or in generated code");
     }
     let [futex_key, lock_key] = [address, find_parking_key(address).unwrap_or(address)].map(get_futex_key);
     let is_woken = (hooks.wait_on_futex)(futex_key, lock_key, word.load(Relaxed) == CONTENDED_MUTEX, timeout);

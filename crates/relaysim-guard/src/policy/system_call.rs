@@ -83,7 +83,11 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
             SYS_madvise if third as c_int == MADV_DONTNEED => mappings::change_mapping(number, arguments),
             SYS_mlock if get_resource_limit(RLIMIT_MEMLOCK).rlim_cur == 0 => Err(EPERM),
             SYS_mlock if get_resource_limit(RLIMIT_MEMLOCK).rlim_cur < second as u64 => Err(ENOMEM),
-            SYS_madvise | SYS_mlock | SYS_munlock | SYS_sched_yield => Ok(0),
+            SYS_madvise | SYS_mlock | SYS_munlock => Ok(0),
+            SYS_sched_yield => {
+                std::hint::spin_loop();
+                Ok(0)
+            }
             // As on a kernel that was built without it.
             SYS_membarrier => Err(ENOSYS),
 

@@ -4,6 +4,7 @@
 //! opcode, which raises `SIGILL` on every processor and emulator. glibc starts up before that, on the real CPU.
 
 use super::reciprocals::{RCP_OPCODE, RSQRT_OPCODE, emulate_reciprocal};
+use super::suspension::{defer_futex_wait, defer_spin_hint};
 use crate::entropy::fill_entropy;
 use crate::failure::fail_run;
 use crate::policy::escape::Escape;
@@ -23,6 +24,7 @@ use std::sync::OnceLock;
 const INVALID_OPCODE: u8 = 0x06;
 const SYSCALL_LENGTH: usize = 2;
 pub(super) const X87_OPCODE: u8 = 0xd9;
+const PAUSE_OPCODE: u8 = 0x90;
 const TZCNT_OPCODE: u8 = 0xbc;
 const CARRY_FLAG: i64 = 1;
 const ZERO_FLAG: i64 = 1 << 6;
@@ -71,6 +73,12 @@ fn is_zero_count(address: usize) -> bool {
     read_byte(0) == 0xf3 && read_byte(1) & 0xf8 == 0x48 && read_byte(3) == TZCNT_OPCODE
 }
 
+/// Whether the site at `address`, whose original first byte is `first_byte`, is a `syscall`.
+fn is_system_call(address: usize, first_byte: u8) -> bool {
+    // SAFETY: a site has at least two bytes.
+    [first_byte, unsafe { ((address + 1) as *const u8).read_volatile() }] == [0x0f, 0x05]
+}
+
 fn reject_ambiguous_function(address: usize) {
     let table = crate::state::get_options().and_then(|options| options.static_table);
     if let Some((_, name)) = table.iter().flat_map(|table| &table.ambiguous_functions).find(|entry| entry.0 == address)
@@ -92,7 +100,15 @@ pub fn emulate_instruction(registers: &mut mcontext_t) -> bool {
     let Ok(index) = sites.binary_search_by_key(&address, |site| site.0) else {
         return super::missing_extensions::emulate_instruction(Decoder::new(registers, None));
     };
-    emulate_site(Decoder::new(registers, Some(sites[index].1)));
+    let decoder = Decoder::new(registers, Some(sites[index].1));
+    if decoder.opcode == PAUSE_OPCODE {
+        decoder.finish_instruction();
+        defer_spin_hint(registers);
+    } else if !(is_system_call(address, sites[index].1)
+        && defer_futex_wait(decoder.registers, address + SYSCALL_LENGTH))
+    {
+        emulate_site(decoder);
+    }
     true
 }
 

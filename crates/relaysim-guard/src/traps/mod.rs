@@ -19,4 +19,6 @@ mod sha_emulation;
 pub mod signals;
 #[cfg(target_arch = "x86_64")]
 mod string_functions;
+#[cfg(target_arch = "x86_64")]
+mod suspension;
 pub mod watchdog;

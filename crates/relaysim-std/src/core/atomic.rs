@@ -1,19 +1,20 @@
-//! As in core. Each operation is a [preemption point](super::__relaysim::reach_point).
+//! As in core. Each operation is a [preemption point](super::__relaysim::reach_atomic_point).
 #![allow(unsafe_code)]
 
-use super::__relaysim::reach_point;
+use super::__relaysim::reach_atomic_point;
 use core::sync::atomic as real;
 pub use core::sync::atomic::*;
 use core::{fmt, ops, ptr};
 
+/// A loop can wait with the operations that name their `$read_order`.
 macro_rules! forward_operations {
-    ($($name:ident$(<$function:ident: $bound:path>)?($($parameter:ident: $type:ty),*) -> $output:ty;)*) => {$(
+    ($($name:ident$(<$function:ident: $bound:path>)?($($parameter:ident: $type:ty),*) -> $output:ty $(, $read_order:ident)?;)*) => {$(
         /// As in core.
         #[inline(always)]
         #[track_caller]
         #[allow(deprecated)]
         pub fn $name$(<$function: $bound>)?(&self, $($parameter: $type),*) -> $output {
-            reach_point(ptr::from_ref(self).addr());
+            reach_atomic_point(ptr::from_ref(self).addr(), ($($read_order,)? Ordering::Relaxed,).0);
             self.0.$name($($parameter),*)
         }
     )*};
@@ -62,12 +63,12 @@ macro_rules! define_atomic {
             }
 
             forward_operations! {
-                load(order: Ordering) -> $value;
+                load(order: Ordering) -> $value, order;
                 store(value: $value, order: Ordering) -> ();
-                swap(value: $value, order: Ordering) -> $value;
+                swap(value: $value, order: Ordering) -> $value, order;
                 compare_and_swap(current: $value, new: $value, order: Ordering) -> $value;
-                compare_exchange(current: $value, new: $value, success: Ordering, failure: Ordering) -> Result<$value, $value>;
-                compare_exchange_weak(current: $value, new: $value, success: Ordering, failure: Ordering) -> Result<$value, $value>;
+                compare_exchange(current: $value, new: $value, success: Ordering, failure: Ordering) -> Result<$value, $value>, success;
+                compare_exchange_weak(current: $value, new: $value, success: Ordering, failure: Ordering) -> Result<$value, $value>, success;
                 fetch_update<F: FnMut($value) -> Option<$value>>(set: Ordering, fetch: Ordering, update: F) -> Result<$value, $value>;
                 try_update<F: FnMut($value) -> Option<$value>>(set: Ordering, fetch: Ordering, update: F) -> Result<$value, $value>;
                 update<F: FnMut($value) -> $value>(set: Ordering, fetch: Ordering, update: F) -> $value;

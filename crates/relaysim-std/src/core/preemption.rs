@@ -6,7 +6,7 @@
 
 use core::cell::Cell;
 use core::panic::Location;
-use core::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+use core::sync::atomic::{AtomicBool, AtomicPtr, Ordering, Ordering::Relaxed};
 
 /// The number of countdowns for the sites of a process. Sites with equal hashes share one.
 const SITE_COUNT: usize = 1024;
@@ -22,6 +22,8 @@ pub struct Handlers {
     pub handle_point: fn(usize, &'static Location<'static>, usize),
     /// Called in each iteration of a spin loop.
     pub handle_spin: fn(),
+    /// Receives the site of each lock and synchronizing read of a dependency, while [`HAS_PREEMPTED_THREAD`] is set.
+    pub handle_dependency_read: fn(&'static Location<'static>),
 }
 
 struct State {
@@ -35,6 +37,8 @@ unsafe impl Sync for State {}
 
 static STATE: State = State { handlers: Cell::new(None), idle_countdowns: [const { Cell::new(0) }; _] };
 static COUNTDOWNS: AtomicPtr<u16> = AtomicPtr::new(get_idle_countdowns());
+/// Whether a loop can be waiting for a preempted thread. The simulator sets it.
+pub static HAS_PREEMPTED_THREAD: AtomicBool = AtomicBool::new(false);
 
 /// Returns the countdowns with which no point calls the simulator.
 pub const fn get_idle_countdowns() -> *mut u16 {
@@ -75,15 +79,36 @@ pub fn is_workspace_site(site: &Location<'_>) -> bool {
     !matches!(site.file().as_bytes(), [b'/', ..])
 }
 
-/// Precedes an operation on the lock or atomic at `address`.
+/// Precedes the acquisition of the lock at `address`.
 #[inline(always)]
 #[track_caller]
 pub fn reach_point(address: usize) {
+    reach_atomic_point(address, Ordering::Acquire);
+}
+
+/// Precedes an operation on the atomic at `address`. `read_order` is `Relaxed` unless a loop can wait with that operation.
+#[inline(always)]
+#[track_caller]
+pub fn reach_atomic_point(address: usize, read_order: Ordering) {
     let site = Location::caller();
     if is_workspace_site(site) {
         let key = site.line() ^ site.column() << 16 ^ (site.file().len() as u32) << 24;
         count_point((key.wrapping_mul(0x9e37_79b1) >> (u32::BITS - SITE_COUNT.ilog2())) as usize, site, address);
+    } else if !matches!(read_order, Relaxed) && HAS_PREEMPTED_THREAD.load(Relaxed) {
+        report_dependency_read(site);
     }
+}
+
+#[cold]
+#[inline(never)]
+extern "C" fn report_dependency_read(site: &'static Location<'static>) {
+    find_handlers().inspect(|handlers| (handlers.handle_dependency_read)(site));
+}
+
+/// Returns `None` during a [`PreemptionPause`].
+#[inline(always)]
+fn find_handlers() -> Option<Handlers> {
+    STATE.handlers.get().filter(|_| COUNTDOWNS.load(Relaxed) != get_idle_countdowns())
 }
 
 /// Counts an iteration of a loop, or a call of a closure. The build inserts the calls for `Sim::set_iteration_cost`.
@@ -111,17 +136,23 @@ fn decrement_countdown(index: usize, site: &'static Location<'static>, address: 
 #[cold]
 #[inline(never)]
 extern "C" fn handle_expiry(index: usize, site: &'static Location<'static>, address: usize) {
-    let countdowns = COUNTDOWNS.load(Relaxed);
-    if let Some(handlers) = STATE.handlers.get().filter(|_| countdowns != get_idle_countdowns()) {
+    if let Some(handlers) = find_handlers() {
         // SAFETY: as in `decrement_countdown`.
-        unsafe { countdowns.add(index * COUNTDOWN_STRIDE).write(0) };
+        unsafe { COUNTDOWNS.load(Relaxed).add(index * COUNTDOWN_STRIDE).write(0) };
         (handlers.handle_point)(index, site, address);
     }
 }
 
 /// As in core. It lets a preempted thread continue, which may hold the lock that the caller waits for.
+#[inline(always)]
 pub fn spin_loop() {
-    if let Some(handlers) = STATE.handlers.get().filter(|_| COUNTDOWNS.load(Relaxed) != get_idle_countdowns()) {
-        (handlers.handle_spin)();
+    if HAS_PREEMPTED_THREAD.load(Relaxed) {
+        report_spin();
     }
+}
+
+#[cold]
+#[inline(never)]
+fn report_spin() {
+    find_handlers().inspect(|handlers| (handlers.handle_spin)());
 }

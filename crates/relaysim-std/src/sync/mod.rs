@@ -1,6 +1,7 @@
 //! As in std. The simulator learns which waits are for a condition variable, and not for a lock.
 
 mod lock;
+pub mod mpsc;
 
 use crate::__relaysim::get_installed_backend;
 pub use crate::core_facade::sync::atomic;

@@ -7,6 +7,7 @@ mod known_bugs;
 mod limits;
 mod loopback;
 mod panics;
+mod preemption;
 mod races;
 mod signals;
 mod threads;

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::sleep;
 
-const MILLISECOND: Duration = Duration::from_millis(1);
+pub const MILLISECOND: Duration = Duration::from_millis(1);
 
 /// Returns the value that it has read.
 type Increment<T> = fn(&T) -> u64;
@@ -34,7 +34,7 @@ fn increment_mutex(counter: &Mutex<u64>) -> u64 {
     value
 }
 
-fn increment_atomic(counter: &AtomicU64) -> u64 {
+pub fn increment_atomic(counter: &AtomicU64) -> u64 {
     let value = counter.load(SeqCst);
     counter.store(value + 1, SeqCst);
     value
@@ -95,7 +95,7 @@ fn update_under_a_spin_lock_passes(sim: &mut Sim) {
 }
 
 /// Adds two hosts whose tasks keep calling `use_lock` during faults.
-fn add_spinning_tasks<T: Default + Send + Sync + 'static>(sim: &mut Sim, use_lock: fn(&T)) {
+pub fn add_spinning_tasks<T: Default + Send + Sync + 'static>(sim: &mut Sim, use_lock: fn(&T)) {
     for name in ["server-0", "server-1"] {
         sim.add_host(name, move || async move {
             for lock in vec![Arc::new(T::default()); 4] {

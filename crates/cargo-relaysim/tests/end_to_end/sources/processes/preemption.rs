@@ -1,0 +1,251 @@
+//! Correct programs that a preemption must not fail.
+
+use crate::add_checking_client;
+use crate::races::{MILLISECOND, add_spinning_tasks, increment_atomic};
+use relaysim::Sim;
+use std::cell::{RefCell, UnsafeCell};
+use std::future::pending;
+use std::io;
+use std::rc::Rc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Mutex};
+use tokio::time::sleep;
+
+fn reach_points() {
+    increment_atomic(&AtomicU64::new(0));
+}
+
+/// Spawns tasks that keep calling `operation`.
+fn spawn_callers(operation: impl Fn() + Clone + Send + 'static) {
+    for operation in vec![operation; 4] {
+        tokio::spawn(async move {
+            for _ in 0..20 {
+                operation();
+                sleep(MILLISECOND).await;
+            }
+        });
+    }
+}
+
+fn add_callers(sim: &mut Sim, operation: impl Fn() + Clone + Send + 'static) {
+    for name in ["server-0", "server-1"] {
+        let operation = operation.clone();
+        sim.add_host(name, move || {
+            spawn_callers(operation.clone());
+            pending::<io::Result<()>>()
+        });
+    }
+    add_checking_client(sim, || {});
+}
+
+/// Without a preemption, `send` precedes the first call of `has_received`.
+fn add_busy_receiver<S: Send + 'static, R: Send + 'static>(
+    sim: &mut Sim,
+    create_channel: fn() -> (S, R),
+    send: fn(S),
+    has_received: fn(&mut R) -> bool,
+) {
+    add_callers(sim, move || {
+        let (sender, mut receiver) = create_channel();
+        tokio::spawn(async move { while !has_received(&mut receiver) {} });
+        reach_points();
+        send(sender);
+    });
+}
+
+#[relaysim::test]
+fn loop_on_an_atomic_of_a_dependency_passes(sim: &mut Sim) {
+    let create_channel = tokio::sync::oneshot::channel;
+    add_busy_receiver(sim, create_channel, |sender| _ = sender.send(()), |receiver| receiver.try_recv().is_ok());
+}
+
+#[relaysim::test]
+fn loop_on_a_lock_of_a_dependency_passes(sim: &mut Sim) {
+    let create_channel = || tokio::sync::watch::channel(false);
+    add_busy_receiver(sim, create_channel, |sender| _ = sender.send(true), |receiver| *receiver.borrow());
+}
+
+#[relaysim::test]
+fn loop_on_a_channel_of_std_passes(sim: &mut Sim) {
+    let create_channel = std::sync::mpsc::channel;
+    add_busy_receiver(sim, create_channel, |sender| _ = sender.send(()), |receiver| receiver.try_recv().is_ok());
+}
+
+/// A lock of C whose unlocked state has only zero bytes, after `pthread_spin_init` for a spin lock.
+#[derive(Default)]
+struct NativeLock(UnsafeCell<[u64; 8]>);
+
+unsafe impl Sync for NativeLock {}
+
+impl NativeLock {
+    fn hold_lock<T>(&self, lock: unsafe extern "C" fn(*mut T) -> i32, unlock: unsafe extern "C" fn(*mut T) -> i32) {
+        assert_eq!(unsafe { lock(self.0.get().cast()) }, 0);
+        reach_points();
+        assert_eq!(unsafe { unlock(self.0.get().cast()) }, 0);
+    }
+}
+
+#[relaysim::test]
+fn mutex_of_c_passes(sim: &mut Sim) {
+    add_spinning_tasks(sim, |lock: &NativeLock| lock.hold_lock(libc::pthread_mutex_lock, libc::pthread_mutex_unlock));
+}
+
+#[relaysim::test]
+fn write_lock_of_c_passes(sim: &mut Sim) {
+    add_spinning_tasks(sim, |lock: &NativeLock| {
+        lock.hold_lock(libc::pthread_rwlock_wrlock, libc::pthread_rwlock_unlock)
+    });
+}
+
+#[relaysim::test]
+fn spin_lock_of_c_passes(sim: &mut Sim) {
+    add_spinning_tasks(sim, |(lock, initialization): &(NativeLock, std::sync::OnceLock<i32>)| {
+        initialization.get_or_init(|| unsafe { libc::pthread_spin_init(lock.0.get().cast(), 0) });
+        lock.hold_lock(libc::pthread_spin_lock, libc::pthread_spin_unlock)
+    });
+}
+
+#[relaysim::test]
+fn callback_of_pthread_once_passes(sim: &mut Sim) {
+    extern "C" fn initialize() {
+        reach_points();
+    }
+    add_spinning_tasks(sim, |lock: &NativeLock| {
+        assert_eq!(unsafe { libc::pthread_once(lock.0.get().cast(), initialize) }, 0);
+    });
+}
+
+/// Each iteration looks like that of a spin loop.
+#[relaysim::test]
+fn loop_over_the_state_of_the_test_passes(sim: &mut Sim) {
+    let counter = Arc::new(AtomicU64::new(0));
+    add_callers(sim, move || {
+        reach_points();
+        for _ in 0..100 {
+            let value = counter.load(SeqCst);
+            assert_eq!(counter.swap(value + 1, SeqCst), value);
+        }
+    });
+}
+
+#[relaysim::test]
+fn loop_under_a_lock_of_the_test_passes(sim: &mut Sim) {
+    let lock = Arc::new(Mutex::new(()));
+    add_callers(sim, move || {
+        reach_points();
+        let _guard = lock.try_lock().expect("no other thread holds the lock");
+        (0..100).for_each(|_| reach_points());
+    });
+}
+
+#[relaysim::test]
+fn large_state_of_the_test_passes(sim: &mut Sim) {
+    let counters = Arc::new(Vec::from_iter((0..1 << 20).map(|_| AtomicU64::new(0))));
+    add_callers(sim, move || {
+        let value = counters[0].load(SeqCst);
+        assert_eq!(counters[0].swap(value + 1, SeqCst), value);
+    });
+}
+
+#[relaysim::test]
+fn shared_thread_local_passes(sim: &mut Sim) {
+    thread_local!(static CELL: RefCell<()> = const { RefCell::new(()) });
+    sim.share_statics("sim::preemption::*");
+    add_callers(sim, || CELL.with_borrow_mut(|()| reach_points()));
+}
+
+/// Adds two hosts whose main futures keep awaiting `use_cell`.
+fn add_borrowers(sim: &mut Sim, use_cell: impl AsyncFn(&RefCell<()>) + Copy + 'static) {
+    let cell = Rc::new(RefCell::new(()));
+    for (name, cell) in [("server-0", cell.clone()), ("server-1", cell.clone())] {
+        sim.add_host(name, move || {
+            let cell = cell.clone();
+            async move {
+                // Each yield lengthens the turn of the process.
+                spawn_callers(|| {
+                    _ = tokio::spawn(async {
+                        for _ in 0..20 {
+                            tokio::task::yield_now().await
+                        }
+                    })
+                });
+                for _ in 0..20 {
+                    use_cell(&cell).await;
+                    sleep(MILLISECOND).await;
+                }
+                pending::<io::Result<()>>().await
+            }
+        });
+    }
+    sim.add_invariant("no borrow", move || cell.try_borrow_mut().map(drop));
+    add_checking_client(sim, || {});
+}
+
+#[relaysim::test]
+fn borrow_during_a_free_lock_of_tokio_passes(sim: &mut Sim) {
+    add_borrowers(sim, async |cell| {
+        let _borrow = cell.borrow_mut();
+        drop(tokio::sync::Mutex::new(()).lock().await);
+    });
+}
+
+#[relaysim::test]
+fn borrow_during_a_point_passes(sim: &mut Sim) {
+    add_borrowers(sim, async |cell| {
+        let _borrow = cell.borrow_mut();
+        reach_points();
+    });
+}
+
+#[relaysim::test]
+fn borrow_by_local_tasks_passes(sim: &mut Sim) {
+    add_borrowers(sim, async |_| {
+        let cell = Rc::new(RefCell::new(()));
+        for cell in [cell.clone(), cell.clone()] {
+            tokio::task::spawn_local(async move { (cell.borrow_mut(), reach_points()).1 });
+        }
+        (cell.borrow_mut(), reach_points()).1
+    });
+}
+
+#[relaysim::test]
+fn lock_of_the_test_during_a_free_lock_of_tokio_passes(sim: &mut Sim) {
+    let lock = Arc::new(parking_lot::Mutex::new(()));
+    add_callers(sim, move || {
+        let _guard = lock.try_lock().expect("no other thread holds the lock");
+        let (mutex, mut context) =
+            (tokio::sync::Mutex::new(()), std::task::Context::from_waker(std::task::Waker::noop()));
+        assert!(std::pin::pin!(mutex.lock()).poll(&mut context).is_ready());
+    });
+}
+
+#[relaysim::test]
+fn tokio_lock_of_the_test_passes(sim: &mut Sim) {
+    let lock = Arc::new(tokio::sync::Mutex::new(()));
+    add_callers(sim, move || {
+        let _guard = lock.try_lock().expect("no other thread holds the lock");
+        reach_points();
+    });
+}
+
+/// Only a replay with `--log` evaluates the arguments, which must neither wait for a lock nor wake its waiters.
+#[relaysim::test]
+fn run_with_locks_in_log_arguments_fails(sim: &mut Sim) {
+    type State = (Mutex<AtomicU64>, parking_lot::RwLock<AtomicU64>, dashmap::DashMap<u8, AtomicU64>);
+    for name in ["server-0", "server-1"] {
+        sim.add_host(name, || {
+            let state = Arc::new(State::default());
+            spawn_callers(move || {
+                for _ in 0..3 {
+                    increment_atomic(&state.0.lock().unwrap());
+                    increment_atomic(&state.1.write());
+                    increment_atomic(&state.2.entry(0).or_default());
+                    log::info!("{:?} {:?} {}", *state.0.lock().unwrap(), *state.1.read(), state.2.len());
+                }
+            });
+            pending::<io::Result<()>>()
+        });
+    }
+    add_checking_client(sim, || panic!("planted bug"));
+}
