@@ -236,7 +236,7 @@ fn execute_host_limit(parameters: &[(&str, &str)]) -> relaysim_format::RunSummar
 #[test]
 fn limit_of_a_host_counts_only_its_own_heap_and_socket_buffers() {
     assert_eq!(execute_host_limit(&[("usage", "constant")]).result, RunResult::Passed);
-    for usage in ["peak", "peak_before_exit", "leak", "sockets"] {
+    for usage in ["peak", "peak_before_exit", "peak_before_end", "leak", "sockets"] {
         let summary = execute_host_limit(&[("usage", usage)]);
         let failure = summary.get_failure().unwrap();
         assert_eq!(failure.kind, FailureKind::MemoryLimit);

@@ -2,9 +2,9 @@
 
 use super::filters::find_thread_local_use;
 use super::run_until_idle;
-use crate::sim::{check_host, deliver_value};
+use crate::sim::{check_host, deliver_value, find_final_memory_excess};
 use crate::world::{CheckPhase, World, with_world};
-use relaysim_model::{HostId, RunResult};
+use relaysim_model::{Failure, HostId, RunResult};
 use std::ops::Bound;
 
 /// Limits the checks of one instant, because an invariant may wake a task in each of them.
@@ -54,5 +54,13 @@ pub(super) fn check_pass() -> RunResult {
         world.enter_check(CheckPhase::Pass, HostId::NONE);
         world.hooks.isolation.inspect(|isolation| isolation.check_modifications());
     });
-    find_thread_local_use().map_or(RunResult::Passed, Into::into)
+    find_thread_local_use().or_else(|| with_world(find_memory_excess)).map_or(RunResult::Passed, Into::into)
+}
+
+/// Returns the failure of the first host that has exceeded its memory limit since its latest check.
+fn find_memory_excess(world: &mut World) -> Option<Failure> {
+    let (host, failure) =
+        world.hosts.list_ids().find_map(|host| Some((host, find_final_memory_excess(world, host)?)))?;
+    world.position.check_phase = Some(CheckPhase::FinalMemoryLimit(host));
+    Some(failure)
 }

@@ -29,8 +29,8 @@ const KILL_MARKER: &str = "process killed at its memory limit";
 impl Sim {
     /// Limits the memory of each host that matches `hosts`. The last matching call applies.
     ///
-    /// Every 100 ms and when the process ends, the peak of its heap since the previous check is added to the bytes in the
-    /// host's socket buffers.
+    /// Every 100 ms, and when the process or the run ends, the peak of its heap since the previous check is added to the
+    /// bytes in the host's socket buffers.
     #[track_caller]
     pub fn set_host_memory_limit(&mut self, hosts: impl Into<String>, limit: MemoryLimit) {
         let hosts = hosts.into();
@@ -74,7 +74,7 @@ pub(crate) fn enforce_memory_limit(host: HostId) {
     spawn_boxed(Box::pin(check_usage), limit.location, Affinity::Parallel);
 }
 
-/// Returns the failure of a process of `host` that is about to end, and has exceeded its limit since the previous check.
+/// Returns the failure of the process of `host`, which is about to end, if it has exceeded its limit since the previous check.
 pub(crate) fn find_final_memory_excess(world: &World, host_id: HostId) -> Option<Failure> {
     let host = world.hosts.get_host(host_id);
     let limit = *host.memory_limit.as_deref()?;

@@ -15,6 +15,8 @@ pub(crate) enum CheckPhase {
     Monitor,
     /// The checks of a run whose clients have returned.
     Pass,
+    /// The last check of a host's memory limit.
+    FinalMemoryLimit(HostId),
 }
 
 /// The steps of an instant that can wake tasks, from the outermost loop.
@@ -74,8 +76,9 @@ impl World {
         let InstantPosition { check_phase, step_counts, idle_count, filtered_host, .. } = self.position;
         let phase = check_phase.map_or(0, |phase| match phase {
             CheckPhase::HostInvariant(host) => 1 + host.0,
-            CheckPhase::Monitor => u32::MAX - 1,
-            CheckPhase::Pass => u32::MAX,
+            CheckPhase::Monitor => u32::MAX / 2 - 1,
+            CheckPhase::Pass => u32::MAX / 2,
+            CheckPhase::FinalMemoryLimit(host) => u32::MAX / 2 + 1 + host.0,
         });
         let [total_idle_count, batch_count, rank] = self.executor.get_turn_position();
         let [fault, overflow, update, filter, cpu] = step_counts;
