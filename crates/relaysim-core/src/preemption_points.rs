@@ -102,7 +102,9 @@ pub fn handle_dependency_read(site: &'static Location<'static>) {
 #[inline]
 fn count_spin(address: Option<usize>) -> Spin {
     let count_spin = |World { executor, timeline, .. }: &mut World| {
-        executor.may_spin().then(|| executor.count_spin(timeline.counters.poll_count, address))
+        // The countdowns of the test's own code are not those of its process.
+        (executor.may_spin() && (address.is_none() || executor.has_preemption_points()))
+            .then(|| executor.count_spin(timeline.counters.poll_count, address))
     };
     with_idle_world(count_spin).flatten().unwrap_or(Spin::Unlikely)
 }

@@ -148,8 +148,24 @@ impl Executor {
         process.is_some_and(|process| process.threads.has_waiting_task(ThreadPool::Pinned))
     }
 
+    /// Returns the state in which the current poll can be preempted at a lock of tokio.
+    pub(crate) fn select_lock_preemption(&mut self) -> Option<ThreadState> {
+        if !(self.has_free_worker() && self.holds_only_own_lock()) {
+            return None;
+        }
+        // A task that is not `Send` may borrow a cell of the test, so no fault and no other process may precede its return.
+        if self.current_task.is_some_and(|task| self.get_affinity(task).is_pinned()) {
+            return (!self.has_immediate_trigger()).then_some(ThreadState::Switched);
+        }
+        Some(ThreadState::Preempted)
+    }
+
+    fn has_immediate_trigger(&self) -> bool {
+        self.preemption.immediate_trigger_counts.get(&self.get_current_host()).is_some_and(|&count| count > 0)
+    }
+
     /// Whether the runtime of the current poll could poll another task at the same time.
-    pub(crate) fn has_free_worker(&mut self) -> bool {
+    fn has_free_worker(&mut self) -> bool {
         let Some(group) = self.get_current_group() else { return false };
         let limit = self.task_groups.get_options(group).max_parallel_polls;
         let threads = &self.get_current_process().threads;
@@ -173,7 +189,7 @@ impl Executor {
         if !self.run_queue.may_have_current_entry()
             || !self.deferred_calls.is_empty()
             || self.is_interrupted
-            || self.preemption.immediate_trigger_counts.get(&self.get_current_host()).is_some_and(|&count| count > 0)
+            || self.has_immediate_trigger()
             || self.get_current_owner() != owner
         {
             return false;
@@ -317,7 +333,8 @@ impl Executor {
     pub(crate) fn may_spin(&self) -> bool {
         // Only the spins of a thread that can be suspended occur in every execution of a seed.
         self.has_preempted_thread()
-            && self.has_preemption_points()
+            && self.get_incarnation(self.current_incarnation).is_alive
+            && self.blocking.thread.inspected_host.is_none()
             && self.hooks.can_suspend_stack.is_none_or(|can_suspend| can_suspend())
     }
 
@@ -327,7 +344,11 @@ impl Executor {
         let earlier_count = if self.preemption.spins.0 == poll_count { self.preemption.spins.1 } else { 0 };
         let count = earlier_count + if address.is_some() { interval.into() } else { 1 };
         self.preemption.spins = (poll_count, count);
-        let is_point = || self.holds_only_own_lock() && address.is_none_or(|address| self.is_own_address(address));
+        let is_point = || {
+            self.has_preemption_points()
+                && self.holds_only_own_lock()
+                && address.is_none_or(|address| self.is_own_address(address))
+        };
         match count / u32::from(interval) {
             ..=3 => return Spin::Unlikely,
             MAX_SPIN_COUNT.. if count >= MAX_LOOP_OPERATION_COUNT || is_point() => self.preemption.spins.1 = 0,

@@ -53,9 +53,9 @@ pub(crate) enum ThreadState {
     Blocked,
     /// It waits for a lock that a preempted thread may hold, so it may resume at this instant.
     Contending,
-    /// It was preempted at a lock of tokio, and can resume at any time.
+    /// Its `Send` task was preempted at a lock of tokio, and can resume at any time.
     Preempted,
-    /// It was preempted at a [point](super::preemption_points) or in a spin loop, and resumes before any other process runs.
+    /// It was preempted elsewhere, as at a [point](super::preemption_points), and resumes before any other process runs.
     Switched,
     /// A fault has preempted it for some time. It holds no lock.
     Descheduled,

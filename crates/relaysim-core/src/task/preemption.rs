@@ -3,7 +3,7 @@
 use super::blocking::{can_suspend, can_wait, wait_for_future};
 use super::thread_pool::occupy_runtime_thread;
 use crate::executor::ThreadState;
-use crate::world::{World, try_with_world, with_world};
+use crate::world::{try_with_world, with_world};
 use std::future::poll_fn;
 use std::panic::Location;
 use std::task::Poll;
@@ -20,12 +20,12 @@ pub fn offer_preemption() -> Poll<()> {
 
 #[cold]
 fn preempt_poll() -> Poll<()> {
-    let is_possible = |World { executor, .. }: &mut World| executor.has_free_worker() && executor.holds_only_own_lock();
-    if std::thread::panicking() || !can_suspend() || !with_world(is_possible) {
+    let can_preempt = !std::thread::panicking() && can_suspend();
+    let Some(state) = can_preempt.then(|| with_world(|world| world.executor.select_lock_preemption())).flatten() else {
         return Poll::Ready(());
-    }
+    };
     record_preemption(None, 0);
-    yield_in_state(ThreadState::Preempted);
+    yield_in_state(state);
     if with_world(|world| world.executor.is_poll_cancelled()) { Poll::Pending } else { Poll::Ready(()) }
 }
 

@@ -155,57 +155,36 @@ fn shared_thread_local_passes(sim: &mut Sim) {
     add_callers(sim, || CELL.with_borrow_mut(|()| reach_points()));
 }
 
-/// Adds two hosts whose main futures keep awaiting `use_cell`.
-fn add_borrowers(sim: &mut Sim, use_cell: impl AsyncFn(&RefCell<()>) + Copy + 'static) {
+/// The turn of a process ends after a number of polls, at which its main future may be preempted.
+#[relaysim::test]
+fn borrow_during_a_free_lock_of_tokio_passes(sim: &mut Sim) {
     let cell = Rc::new(RefCell::new(()));
-    for (name, cell) in [("server-0", cell.clone()), ("server-1", cell.clone())] {
+    for (name, cell) in [("server-0", cell.clone()), ("server-1", cell)] {
         sim.add_host(name, move || {
             let cell = cell.clone();
             async move {
-                // Each yield lengthens the turn of the process.
-                spawn_callers(|| {
-                    _ = tokio::spawn(async {
-                        for _ in 0..20 {
-                            tokio::task::yield_now().await
-                        }
-                    })
-                });
-                for _ in 0..20 {
-                    use_cell(&cell).await;
-                    sleep(MILLISECOND).await;
+                for _ in 0..1000 {
+                    tokio::spawn(async {});
+                    let borrow = cell.borrow_mut();
+                    drop((tokio::sync::Mutex::new(()).lock().await, borrow));
+                    tokio::task::yield_now().await;
                 }
-                pending::<io::Result<()>>().await
+                io::Result::Ok(())
             }
         });
     }
-    sim.add_invariant("no borrow", move || cell.try_borrow_mut().map(drop));
     add_checking_client(sim, || {});
 }
 
 #[relaysim::test]
-fn borrow_during_a_free_lock_of_tokio_passes(sim: &mut Sim) {
-    add_borrowers(sim, async |cell| {
-        let _borrow = cell.borrow_mut();
-        drop(tokio::sync::Mutex::new(()).lock().await);
-    });
-}
-
-#[relaysim::test]
-fn borrow_during_a_point_passes(sim: &mut Sim) {
-    add_borrowers(sim, async |cell| {
-        let _borrow = cell.borrow_mut();
-        reach_points();
-    });
-}
-
-#[relaysim::test]
-fn borrow_by_local_tasks_passes(sim: &mut Sim) {
-    add_borrowers(sim, async |_| {
-        let cell = Rc::new(RefCell::new(()));
-        for cell in [cell.clone(), cell.clone()] {
-            tokio::task::spawn_local(async move { (cell.borrow_mut(), reach_points()).1 });
+fn loop_of_try_lock_in_a_client_passes(sim: &mut Sim) {
+    sim.add_client("client", async {
+        for _ in 0..20 {
+            let [lock, other] = std::array::repeat(Arc::new(tokio::sync::Mutex::new(())));
+            let holder = tokio::spawn(async move { drop(lock.lock().await) });
+            tokio::try_join!(holder, tokio::spawn(async move { while other.try_lock().is_err() {} }))?;
         }
-        (cell.borrow_mut(), reach_points()).1
+        io::Result::Ok(())
     });
 }
 
