@@ -55,6 +55,8 @@ pub struct Hooks {
     pub read_clocks: fn() -> Option<ClockReading>,
     /// Follows each read of `clock_gettime`, and can suspend its caller.
     pub on_clock_read: fn(),
+    /// Follows a `sched_yield`, or a `pause` of C code, and can suspend its caller.
+    pub on_spin_hint: fn(),
     /// Waits in virtual time, and returns what a signal has left of it. On `None` the run fails with `real_clock`.
     pub sleep_thread: fn(Duration) -> Option<Duration>,
     /// Sends a signal to the current thread. Returns false if it has its default action.

@@ -85,7 +85,7 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
             SYS_mlock if get_resource_limit(RLIMIT_MEMLOCK).rlim_cur < second as u64 => Err(ENOMEM),
             SYS_madvise | SYS_mlock | SYS_munlock => Ok(0),
             SYS_sched_yield => {
-                std::hint::spin_loop();
+                crate::state::get_active_hooks().inspect(|hooks| (hooks.on_spin_hint)());
                 Ok(0)
             }
             // As on a kernel that was built without it.

@@ -34,7 +34,7 @@ pub(super) fn defer_futex_wait(registers: &mut mcontext_t, end_address: usize) -
 /// Follows the `pause` that `registers` has skipped.
 pub(super) fn defer_spin_hint(registers: &mut mcontext_t) {
     extern "C" fn report_spin(_: &mut SavedRegisters) {
-        std::hint::spin_loop();
+        crate::state::get_active_hooks().inspect(|hooks| (hooks.on_spin_hint)());
     }
     defer_call(registers, report_spin, registers.gregs[REG_RIP as usize] as usize);
 }

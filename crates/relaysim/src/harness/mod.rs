@@ -91,6 +91,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             wait_for_signal_handler: relaysim_libc::wait_for_signal_handler,
             read_clocks: process::read_std_clocks,
             on_clock_read: relaysim_core::preemption_points::handle_clock_read,
+            on_spin_hint: std::hint::spin_loop,
             manage_descriptor: relaysim_libc::manage_descriptor,
             with_host_name: |callback| _ = process::with_host_name(callback),
             sleep_thread: process::sleep_thread,

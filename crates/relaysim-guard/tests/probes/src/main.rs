@@ -32,6 +32,7 @@ const HOOKS: Hooks = Hooks {
         HAS_HOST_ENTROPY.load(Relaxed)
     },
     on_clock_read: || {},
+    on_spin_hint: || {},
     read_clocks: || {
         let reading = ClockReading { monotonic_ns: 5_000_000_006, boot_ns: 6_000_000_007, wall_ns: 7_000_000_008 };
         HAS_VIRTUAL_CLOCKS.load(Relaxed).then_some(reading)
