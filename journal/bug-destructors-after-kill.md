@@ -41,6 +41,13 @@ writes of a killed process's destructors" closes the set-up function's blocks fo
 overlap-bugs and relay-systems passed 10 seeds each. Sending a message and dropping the sender write the same block, from the same crate's code, so neither the address nor the allocation
 site separates them. Only the frame of a handwritten `Drop` does, which inlining removes. Every run would also pay for a page per block.
 
-What remains is a remedy: a mock can ask `relaysim::is_process_killed()`. An exact fix would have the build mark each `Drop` implementation of the workspace's libraries.
+What remains is a remedy: a mock can ask `relaysim::is_process_killed()`. 
+## Skipping the workspace's `Drop` code: rejected by analysis
+
+The build could insert an early return into each `Drop` implementation of the members' `src/`, as it inserts the counts of loops. That is not exact either:
+
+- Fields are still dropped, so a skipped body that prevents a double free, or unlinks a pinned node, corrupts memory. Any file with `unsafe` would have to be exempt.
+- An in-memory transport or a crate of test support is library code, and its `Drop` stands for the kernel that closes a socket. Skipping it turns a correct test into a `deadlock`.
+- It misses `scopeguard`, the guard of a `CancellationToken`, and a relay that is written in the test's file, as in the test below.
 
 `killed_process_runs_no_destructor` shows the bug.

@@ -73,6 +73,19 @@ The unchanged moq-relay 0.17.10 as an edge with 300 viewers, the default costs a
 
 300 handshakes over a few seconds do not saturate an idle core. The load stands for the sessions that the run omits.
 
+The equal figures without load looked like a defect of the model, so the storm was repeated without any, for 30 s. Means of one seed, or of two with the handshake's cost:
+
+| Viewers | Costs | Stall on 1 core | On 8 | Join on 1 core | On 8 |
+| --- | --- | --- | --- | --- | --- |
+| 300 | Default | 14,004 | 14,004 | 343 | 343 |
+| 2,000 | Default | 14,022 | 14,020 | 337 | 338 |
+| **5,000** | Default | **14,211** | **14,021** | 377 | 336 |
+| 2,000 | 5 us per poll | 14,044 | 14,016 | 403 | 337 |
+| 300 | 10 ms per `session accepted`, by `set_log_cost` | 14,647 | 14,011 | 1,496 | 344 |
+
+The model is unchanged. About 14 s of each stall is the viewers' idle timeout and backoff, which also spreads their return over seconds. By the default costs, a handshake's signature and key exchange take 0.1 ms, so 300 need 32 ms, and no
+task waits for a whole tick. The difference appears once the storm is large enough for one core. The default cost of a poll is that of an empty one, so a relay's own work needs a cost from a profile.
+
 ## A slow host
 
 The first plan was to lower `CpuTime::capacity`. That does not slow a host with more cores than busy threads. The second multiplied each cost when it was charged, and the

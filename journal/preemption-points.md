@@ -88,7 +88,7 @@ measured separately, and neither was a quick build, in which a point is a call.
 
 - Locks and atomics in dependencies, and in path dependencies outside the workspace, are no points. A relay that is a published crate is only preempted at tokio's locks.
 - A guard that a task holds across an `await` counts for every poll of its process, and so disables most points meanwhile.
-- A spin loop in a dependency that has neither a hint nor a yield hangs if the holder is preempted.
+- [Some loops without a hint](preemption-phantoms.md#open-work) hang if the holder is preempted.
 - CI compares the hashes of one and three shards only without traffic. The case above of the network's phase has no test.
 - A thread that holds two locks is not preempted, so an inverted order below a third lock is not found.
 - A fault does not deschedule a thread that holds a lock, which is the convoy that production sees.

@@ -13,7 +13,7 @@ This check used the manual and the CLI, with quick builds and small runs.
 | Spin locks with `yield_now`, ticket locks and loops on tokio's `try_lock` were a `livelock` or a `hang`. Other spin loops took 30 or more times as long | The same programs | Fixed |
 | A quick trigger of a DNS fault changed how other hosts aggregate TCP segments, so the hash depended on the shard count | 1 of 144 random systems | Now a usage error |
 | A filter that iterates a new `HashSet` depends on the shard count | A directed test | Documented |
-| A log argument that takes a lock changed the default replay | 8 of 8 seeds of one program | 15 of 24 after the first fix; see below |
+| A log argument that takes a lock changed the default replay | 8 of 8 seeds of one program | 15 of 24 after the first fix, and [fixed later](preemption-phantoms.md#log-arguments) |
 
 ## What held
 
@@ -33,14 +33,7 @@ one primitive each, crossed with kinds of threads and faults, found most.
 
 ## Open work
 
-- A log argument that takes a lock can still end a logged replay with `unsupported`. `replay` then warns and reports the run without
-  logging, and `trace --log` reports a mismatch. To reproduce it, let five tasks of a host take a std `Mutex`, a parking_lot `RwLock` and a dashmap
-  entry in turn, with an atomic operation under each, and then read all three in one `info!`. 2 of 12 seeds differ without any fault. The
-  main cause is that `yield_to_preempted_threads` suspends a thread with a lock without calling `record_preempted_lock`. With that call, 7 of
-  100 seeds differed instead of 15 of 24; it still needs a regression test. Omitting statements for the rest of the instant did not help by
-  itself (31 of 60), and was not tried together with it. That function also ignores whether the held lock belongs to the test.
-- A loop without a spin hint on a dependency's `try_recv` is a `hang` if the sender is preempted.
-- A host's memory limit is not checked at the end of the run, so the last 100 ms of a live process do not count.
+- The log argument that takes a lock, and a loop on a dependency's `try_recv`, [have since been fixed](preemption-phantoms.md). So has the memory limit at the end of a run.
 - A log argument that reads a file under disk latency, or makes a call of `fail_call`, changes a logged replay, which names it.
 - Redis accepts a score of `1e400`, rejects the bound `(`, answers `0` for `ZINCRBY` with `-0`, and has another message for a `SELECT` beyond 32 bits. The real server differs in each.
 - Not checked: release and profile-guided builds, full-size runs, and Redis's RESP3, pub/sub and persistence.

@@ -29,6 +29,18 @@ A `Thread` record exists only while the thread is suspended, so the poll of a pr
 | Occupy pools only from a suspension to the next resumption | Not built. A spurious wake would count as a turn of the runtime's driver, and fire timers that tokio misses |
 | Task slots, timers and created runtimes inside `Process` | Not built. Slots are [shared for the cache](per-host-order.md). A handle of a runtime is 4 bytes in every timer and socket, and must name its owner after that has died |
 
+## Why tasks and timers stay outside `Process`
+
+It would have to cost no speed. It was not built, because each measurement of a table per process has shown a cost:
+
+| Table | Figure |
+| --- | --- |
+| [Slots per host](per-host-order.md#options-for-the-slots), in a prototype | 1.14 times the time of `relay-chain`, together with that prototype's other changes |
+| [Countdowns per process](preemption-points.md#cost-of-the-points), which are one more cache line per poll | +1.9 to 4.3%, against +0.9 to 2.4% when interleaved, together with one other change |
+| A timer wheel per process, by calculation | A wheel has 24,576 slots, so 12,000 hosts would need over 1 GB at 4 bytes each, and a queue of the wheels to find the next tick |
+
+A process already links its tasks' slots, and a task's deadlines are in its slot, so a kill visits only what that process owns.
+
 ## Changes of behaviour
 
 - A preempted poll now counts against `worker_threads` together with the blocked ones. Before, each kind had the whole limit.
