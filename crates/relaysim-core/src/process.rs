@@ -97,9 +97,14 @@ pub fn sleep_thread(duration: Duration) -> Option<Duration> {
             }
         });
     }
-    let mut timer = Timer::new(clocks.monotonic_ns + to_nanoseconds(duration));
-    crate::task::block_on(std::future::poll_fn(move |context| timer.poll_elapsed(context)));
+    block_on_timer(clocks.monotonic_ns + to_nanoseconds(duration));
     Some(Duration::ZERO)
+}
+
+#[inline(never)]
+fn block_on_timer(deadline_ns: u64) {
+    let mut timer = Timer::new(deadline_ns);
+    crate::task::block_on(std::future::poll_fn(move |context| timer.poll_elapsed(context)));
 }
 
 /// Returns the current context, or `None` outside a run.

@@ -159,6 +159,7 @@ pub fn interrupt_receiver(signal_number: i32, restarts_calls: bool) {
 pub struct Interrupted;
 
 /// As [`block_thread`], for a system call that fails with `EINTR`. `is_restartable` is whether `SA_RESTART` prevents that.
+#[inline]
 pub fn block_interruptibly<F: Future + Unpin>(
     mut future: F,
     timeout: Option<Duration>,

@@ -9,6 +9,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 /// Blocks the caller's thread, in async code too, until `future` completes. Returns `None` after `timeout`.
+#[inline(always)]
 pub fn block_thread<F: Future + Unpin>(mut future: F, timeout: Option<Duration>) -> Option<F::Output> {
     if timeout == Some(Duration::ZERO) {
         return poll_once(future);

@@ -5,12 +5,12 @@ use crate::local::{self, OpenFile};
 use libc::*;
 use relaysim_core::net::{DescriptorSettings, QueuedReader, Socket};
 use relaysim_core::process::{block_thread, is_std_virtualized};
-use relaysim_core::signal::block_interruptibly;
+use relaysim_core::signal::{Interrupted, block_interruptibly};
 use std::future::poll_fn;
 use std::io::{self, ErrorKind::WouldBlock};
 use std::ops::ControlFlow;
 use std::rc::Rc;
-use std::task::{Poll, Waker};
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 #[derive(Clone, Copy)]
@@ -48,6 +48,12 @@ pub(crate) fn with_target<T: From<i8>>(descriptor: c_int, operation: impl FnOnce
 /// Returns the union of the flags whose condition is true.
 pub(crate) fn combine_events<const COUNT: usize>(conditions: [(c_int, bool); COUNT]) -> c_int {
     conditions.into_iter().filter(|&(_, is_set)| is_set).fold(0, |events, (flag, _)| events | flag)
+}
+
+#[cold]
+#[inline(never)]
+fn block_uninterruptibly(poll: &mut dyn FnMut(&mut Context<'_>) -> Poll<()>, timeout: Option<Duration>) {
+    block_thread(poll_fn(poll), timeout);
 }
 
 impl Target {
@@ -124,6 +130,7 @@ impl Target {
     }
 
     /// Returns the `EPOLL*` flags that hold now. Those of `poll` have the same values.
+    #[inline(never)]
     pub(crate) fn get_events(&self) -> c_int {
         let readiness = match self {
             Self::Network(socket) => socket.get_readiness(),
@@ -139,6 +146,7 @@ impl Target {
     }
 
     /// Wakes `waker` at the next event that can set one of `events`, even if that flag is already set.
+    #[inline(never)]
     pub(crate) fn watch_events(&self, events: c_int, waker: &Waker) {
         match self {
             Self::Network(socket) => {
@@ -175,10 +183,8 @@ impl Target {
     }
 
     /// Continues [`Self::call_blocking`] after `operation` has failed with `EAGAIN`.
-    fn wait_and_retry<T>(&self, direction: Direction, mut operation: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-        let mut has_waited = false;
-        let retry = || if std::mem::replace(&mut has_waited, true) { operation() } else { Err(WouldBlock.into()) };
-        self.retry_operation(direction, self.get_timeout(direction), Restart::OnRequest, retry)
+    fn wait_and_retry<T>(&self, direction: Direction, operation: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        self.wait_for_result(direction, self.get_timeout(direction), Restart::OnRequest, true, operation)
             .unwrap_or_else(|| create_error(EAGAIN))
     }
 
@@ -224,33 +230,67 @@ impl Target {
     }
 
     /// Blocks the thread until `operation` would not block. Returns `None` after `timeout`.
-    #[inline(never)]
     pub(crate) fn retry_operation<T>(
         &self,
         direction: Direction,
         timeout: Option<Duration>,
         restart: Restart,
+        operation: impl FnMut() -> io::Result<T>,
+    ) -> Option<io::Result<T>> {
+        self.wait_for_result(direction, timeout, restart, false, operation)
+    }
+
+    /// As [`Self::retry_operation`]. If `has_failed`, it waits before the first call of `operation`.
+    #[inline(always)]
+    fn wait_for_result<T>(
+        &self,
+        direction: Direction,
+        timeout: Option<Duration>,
+        restart: Restart,
+        has_failed: bool,
         mut operation: impl FnMut() -> io::Result<T>,
     ) -> Option<io::Result<T>> {
+        let mut result = None;
+        let mut attempt = || {
+            result = Some(operation()).filter(|result| !result.as_ref().is_err_and(|error| error.kind() == WouldBlock));
+            result.is_some()
+        };
+        match self.wait_for_attempt(direction, timeout, restart, has_failed, &mut attempt) {
+            Ok(()) => result,
+            Err(Interrupted) => Some(create_error(EINTR)),
+        }
+    }
+
+    /// Waits until `attempt` returns true, or for `timeout`. Its frame is small, because no result passes through it.
+    #[inline(never)]
+    fn wait_for_attempt(
+        &self,
+        direction: Direction,
+        timeout: Option<Duration>,
+        restart: Restart,
+        mut has_failed: bool,
+        attempt: &mut dyn FnMut() -> bool,
+    ) -> Result<(), Interrupted> {
         require_virtual_std("a call on a blocking socket would block the simulation");
         let reader = match (self, direction) {
             (Self::Network(socket), Direction::Read) => QueuedReader::new(socket),
             _ => None,
         };
-        let attempts = poll_fn(|context| match operation() {
-            Err(error) if error.kind() == WouldBlock => {
-                if reader.as_ref().is_none_or(QueuedReader::is_first) {
-                    self.watch_events(direction as c_int, context.waker());
-                }
-                Poll::Pending
+        let mut poll_attempt = |context: &mut Context<'_>| {
+            if !std::mem::take(&mut has_failed) && attempt() {
+                return Poll::Ready(());
             }
-            result => Poll::Ready(result),
-        });
+            if reader.as_ref().is_none_or(QueuedReader::is_first) {
+                self.watch_events(direction as c_int, context.waker());
+            }
+            Poll::Pending
+        };
         let result = if restart == Restart::Always {
-            block_thread(attempts, timeout)
+            block_uninterruptibly(&mut poll_attempt, timeout);
+            Ok(())
         } else {
             let is_restartable = restart == Restart::OnRequest && timeout.is_none();
-            block_interruptibly(attempts, timeout, is_restartable).unwrap_or_else(|_| Some(create_error(EINTR)))
+            block_interruptibly(poll_fn(&mut poll_attempt), timeout, is_restartable).map(|_| ())
         };
         if let Some(next_reader) = reader.and_then(QueuedReader::leave_queue) {
             if self.get_events() & !EPOLLOUT != 0 || self.with_settings(|settings| settings.is_read_shut_down) {

@@ -28,9 +28,16 @@ pub(crate) fn convert_result<T: From<i8>>(result: io::Result<T>) -> T {
 #[track_caller]
 pub fn require_virtual_std(message: &str) {
     if !relaysim_core::process::is_std_virtualized() {
-        let help = "call sim.virtualize_std(), which simulates it";
-        relaysim_core::fail_run(Failure::new(FailureKind::Unsupported, message).with_help(help));
+        fail_without_virtual_std(message);
     }
+}
+
+#[cold]
+#[inline(never)]
+#[track_caller]
+fn fail_without_virtual_std(message: &str) -> ! {
+    let help = "call sim.virtualize_std(), which simulates it";
+    relaysim_core::fail_run(Failure::new(FailureKind::Unsupported, message).with_help(help))
 }
 
 pub(crate) fn fail_unsupported(operation: std::fmt::Arguments<'_>) -> ! {

@@ -225,22 +225,28 @@ pub(crate) fn receive_datagram(
     mode: ReceiveMode,
 ) -> io::Result<(usize, Option<SocketAddr>)> {
     QueuedReader::announce_buffer(buffer.as_ptr());
-    let mut receive = || {
-        let result = socket.try_receive_datagram_in_place(mode, |Datagram { payload, source, .. }| {
-            let length = payload.len().min(buffer.len());
-            buffer[..length].copy_from_slice(&payload[..length]);
-            (length, Some(source))
-        });
-        match result {
-            Ok(_) if target.with_settings(|settings| settings.reports_drop_count) => {
-                socket.take_drop_count().and(result)
-            }
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock && target.is_receive_cancelled(0) => Ok((0, None)),
-            result => result,
-        }
-    };
+    let mut receive = || try_receive_datagram(target, socket, buffer, mode);
     match target.call_blocking(Direction::Read, 0, &mut receive) {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock && target.wait_for_own_packets() => receive(),
+        result => result,
+    }
+}
+
+#[inline(never)]
+fn try_receive_datagram(
+    target: &Target,
+    socket: &UdpSocket,
+    buffer: &mut [u8],
+    mode: ReceiveMode,
+) -> io::Result<(usize, Option<SocketAddr>)> {
+    let result = socket.try_receive_datagram_in_place(mode, |Datagram { payload, source, .. }| {
+        let length = payload.len().min(buffer.len());
+        buffer[..length].copy_from_slice(&payload[..length]);
+        (length, Some(source))
+    });
+    match result {
+        Ok(_) if target.with_settings(|settings| settings.reports_drop_count) => socket.take_drop_count().and(result),
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock && target.is_receive_cancelled(0) => Ok((0, None)),
         result => result,
     }
 }

@@ -101,7 +101,7 @@ pub trait Isolation: Sync {
     fn start_inspection(&self, thread: ThreadSlot) -> ThreadSlot;
     /// Exempts the current process again, after a nested inspection.
     fn resume_inspection(&self);
-    /// Announces a later call of [`Self::start_inspection`]. It affects only speed.
+    /// Announces the fourth next call of [`Self::start_inspection`]. It affects only speed.
     fn prefetch_inspection(&self, thread: ThreadSlot);
     /// Returns a number above that of every [`ThreadSlot`].
     fn count_thread_slots(&self) -> u32;

@@ -156,3 +156,24 @@ impl Executor {
         self.blocking.futexes.stalled_task.set((is_stall && waiter.is_expected_to_end).then_some(waiter.task));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::tests::create_executor;
+    use super::*;
+
+    #[test]
+    fn wake_takes_the_oldest_waiters_that_have_not_left() {
+        let (_, mut executor) = create_executor();
+        let keys = [8, 8, 16, 8, 8, 8].map(|address| {
+            executor.current_task = Some(TaskKey::NONE);
+            executor.add_futex_waiter(address, address, false, true)
+        });
+        [keys[0], keys[3]].into_iter().for_each(|key| executor.blocking.futexes.remove_waiter(key));
+        let list_waiting =
+            |executor: &Executor| [1, 2, 4, 5].map(|index| executor.blocking.futexes.has_waiter(keys[index]));
+        assert_eq!(list_waiting(&executor), [true; 4]);
+        assert_eq!((executor.wake_futex_waiters(8, 2), list_waiting(&executor)), (2, [false, true, false, true]));
+        assert_eq!((executor.wake_futex_waiters(8, 9), list_waiting(&executor)), (1, [false, true, false, false]));
+    }
+}

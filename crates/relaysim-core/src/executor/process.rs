@@ -38,9 +38,16 @@ impl Executor {
     /// A value that outlives `owner` can call this after the teardown, and then gets an empty process.
     #[inline]
     pub(crate) fn get_process(&mut self, owner: IncarnationId) -> &mut Process {
-        self.processes[owner.index()].get_or_insert_default()
+        // An inlined `Process::default` would add its size to the frame of each waiting thread.
+        #[cold]
+        #[inline(never)]
+        fn create_process() -> Box<Process> {
+            Box::default()
+        }
+        self.processes[owner.index()].get_or_insert_with(create_process)
     }
 
+    #[inline]
     pub(crate) fn get_current_process(&mut self) -> &mut Process {
         self.get_process(self.current_incarnation)
     }

@@ -89,7 +89,7 @@ impl TaskTable<Runnable> for Executor {
 
     #[inline(always)]
     fn admit_entry(&mut self, entry: Runnable) -> Option<usize> {
-        self.blocking.suspensions.prefetch_stack_page(entry.get_task());
+        self.prefetch_stack_pages();
         let slot = self.get_live_slot(entry.get_task())?;
         let (wake, is_queued) = (entry.get_wake(), slot.pending_wake != PendingWake::None);
         slot.pending_wake = slot.pending_wake.max(wake);
@@ -170,7 +170,7 @@ impl Executor {
             }
         } else {
             self.prefetch_slot(task.index() as u32);
-            self.blocking.suspensions.prefetch_entry(task);
+            self.prefetch_suspension_entry(task);
             RunQueue::push(self, entry);
         }
     }

@@ -52,14 +52,12 @@ impl Hosts {
     fn prefetch_successors(&self, executor: &Executor, index: usize) -> Option<()> {
         let find_successor = |index| self.inspection_order.find_successor(index);
         let next_index = find_successor(index).filter(|_| self.hosts.len() >= MIN_PREFETCHED_HOST_COUNT)?;
-        let index = find_successor(next_index)?;
+        let index = find_successor(find_successor(find_successor(next_index)?)?)?;
         executor.announce_inspection(self.hosts[index].incarnation);
         let index = find_successor(index)?;
         prefetch_lines(self.hosts[index].name.as_ptr(), 1);
         prefetch_lines(executor.incarnations.as_ptr().wrapping_add(self.hosts[index].incarnation.index()), 1);
-        let host = &self.hosts[find_successor(find_successor(index)?)?];
-        prefetch_lines(&host.name, 1);
-        prefetch_lines(&host.incarnation, 1);
+        prefetch_lines(&self.hosts[find_successor(find_successor(index)?)?], 1);
         Some(())
     }
 }

@@ -29,6 +29,8 @@ use std::rc::Rc;
 /// Creates the main future of an incarnation. An error is its text form.
 pub(crate) type MainFactory = Rc<dyn Fn() -> BoxedFuture<Result<(), String>>>;
 
+/// `with_host` reads only the first cache line.
+#[repr(C, align(64))]
 pub(crate) struct Host {
     /// The live incarnation, or `NONE`.
     pub(crate) incarnation: IncarnationId,

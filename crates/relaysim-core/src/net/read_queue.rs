@@ -5,7 +5,7 @@ use crate::executor::RecentObject;
 use crate::network::DescriptionId;
 use crate::task::blocking::can_wait;
 use crate::task_key::TaskKey;
-use crate::world::{create_waker, with_world};
+use crate::world::{World, create_waker, with_world};
 use std::task::Waker;
 
 /// The position of the current task among the readers of a socket. Only the first one may watch the socket.
@@ -39,7 +39,13 @@ impl QueuedReader {
     #[inline]
     #[must_use]
     pub fn leave_queue(self) -> Option<Waker> {
-        let next_task = with_world(|world| world.network.descriptors.remove_reader(self.id, self.task));
+        let next_task = with_world(|World { network, executor, .. }| {
+            let next_task = network.descriptors.remove_reader(self.id, self.task)?;
+            if let Some(successor) = network.descriptors.find_second_reader(self.id) {
+                executor.blocking.suspensions.set_successor(next_task, successor);
+            }
+            Some(next_task)
+        });
         next_task.map(|task| Waker::clone(&create_waker(task)))
     }
 }

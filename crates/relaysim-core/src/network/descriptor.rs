@@ -178,6 +178,11 @@ impl DescriptorTable {
         self.get_description(id).first_reader == Some(task)
     }
 
+    #[inline]
+    pub(crate) fn find_second_reader(&mut self, id: DescriptionId) -> Option<TaskKey> {
+        self.get_description(id).later_readers.front().copied()
+    }
+
     /// Returns the reader that thereby becomes the first.
     #[inline]
     pub(crate) fn remove_reader(&mut self, id: DescriptionId, task: TaskKey) -> Option<TaskKey> {

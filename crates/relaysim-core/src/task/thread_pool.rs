@@ -1,14 +1,25 @@
 //! Occupies the pools of a thread for the duration of a wait, and waits for an idle thread inside a poll.
 
-use crate::executor::ThreadPool;
+use crate::executor::{IncarnationId, ThreadPool};
 use crate::world::{update_world, with_world};
 use std::task::{Context, Poll};
 
-/// Counts a thread of `pool` as suspended, until the result is dropped.
-pub(super) fn occupy_pool(pool: ThreadPool) -> impl Drop {
+/// Counts a thread of a pool as suspended, until it is dropped.
+pub(super) struct PoolGuard(IncarnationId, ThreadPool);
+
+impl Drop for PoolGuard {
+    #[inline(never)]
+    fn drop(&mut self) {
+        let Self(owner, pool) = *self;
+        update_world(move |world| world.executor.release_pool(owner, pool));
+    }
+}
+
+#[inline(never)]
+pub(super) fn occupy_pool(pool: ThreadPool) -> PoolGuard {
     let owner = with_world(|world| world.executor.get_thread_owner());
     with_world(|world| world.executor.occupy_pool(owner, pool));
-    scopeguard::guard((), move |()| update_world(move |world| world.executor.release_pool(owner, pool)))
+    PoolGuard(owner, pool)
 }
 
 /// Counts the running thread as one that its runtime lacks, until the result is dropped.
@@ -17,10 +28,13 @@ pub(super) fn occupy_runtime_thread() -> Option<impl Drop> {
 }
 
 /// As [`occupy_runtime_thread`]. The thread does not notice the timers and sockets of its runtime either.
+///
+/// The result is boxed, because it is rare and each wait stores it.
+#[inline(never)]
 pub(super) fn block_runtime_thread() -> Option<impl Sized> {
     let pool = with_world(|world| world.executor.find_runtime_pool())?;
     let driver_guard = if let ThreadPool::Workers(group) = pool { Some(group.occupy_driver()) } else { None };
-    Some((driver_guard, occupy_pool(pool)))
+    Some(Box::new((driver_guard, occupy_pool(pool))))
 }
 
 /// Completes when `pool`, if there is one, has an idle thread.

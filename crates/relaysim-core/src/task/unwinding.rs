@@ -115,6 +115,14 @@ pub(super) fn is_panic_tolerated(World { timeline, executor, hosts, .. }: &mut W
 /// Precedes each wait. Fails the run if the caller is unwinding a fatal panic, because the wait may never end.
 #[inline]
 pub(super) fn report_waiting_destructor() {
+    if std::thread::panicking() {
+        report_fatal_unwinding();
+    }
+}
+
+#[cold]
+#[inline(never)]
+fn report_fatal_unwinding() {
     let note = "a destructor or a thread scope then waited, so the unwinding had not finished";
     if has_fatal_panic()
         && !is_in_panic_hook()

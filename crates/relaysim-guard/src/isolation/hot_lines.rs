@@ -5,8 +5,9 @@
 
 use super::State;
 use crate::memory::heaps::with_side_heap;
-use relaysim_format::ThreadSlot;
+use relaysim_format::{ProcessSlot, ThreadSlot};
 use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_lines};
+use std::mem::replace;
 
 /// The interval between two samples starts at this many prefetched threads, and grows with their count.
 const MIN_SAMPLE_INTERVAL: u64 = 256;
@@ -19,6 +20,9 @@ const MAX_LINE_COUNT: usize = 16;
 pub(super) struct HotLines {
     /// The thread whose record has been prefetched.
     pending_thread: Option<ThreadSlot>,
+    /// The arguments of the later stages of `prefetch_inspection`.
+    inspected_thread: ThreadSlot,
+    inspected_process: ProcessSlot,
     /// The thread whose next poll is the sample.
     pub sampled_thread: Option<ThreadSlot>,
     prefetch_count: u64,
@@ -52,10 +56,14 @@ pub(super) fn prefetch_offsets(address: usize, offsets: &[usize]) {
 }
 
 impl State {
-    /// An inspection of a host has no traps, so the statics that its polls use are a guess.
+    /// Advances the prefetch of `thread`, and of the two previous arguments. Each stage reads what the previous one has loaded.
     #[inline]
-    pub(super) fn prefetch_inspection(&self, thread: ThreadSlot) {
-        let (_, process) = self.threads.locate_thread(thread);
+    pub(super) fn prefetch_inspection(&mut self, thread: ThreadSlot) {
+        self.threads.prefetch_record(thread);
+        let (_, process) = self.threads.locate_thread(replace(&mut self.hot_lines.inspected_thread, thread));
+        self.pager.prefetch_process_records(process);
+        let process = replace(&mut self.hot_lines.inspected_process, process);
+        // An inspection of a host has no traps, so the statics that its polls use are a guess.
         if !self.pager.prefetch_client_inspection(process) {
             prefetch_offsets(self.pager.copies.locate_block(process), &self.hot_lines.static_offsets);
         }
@@ -66,7 +74,7 @@ impl State {
     pub(super) fn prefetch_thread(&mut self, thread: Option<ThreadSlot>) {
         let Self { hot_lines, threads, pager, .. } = self;
         thread.inspect(|&thread| threads.prefetch_record(thread));
-        let Some(thread) = std::mem::replace(&mut hot_lines.pending_thread, thread) else { return };
+        let Some(thread) = replace(&mut hot_lines.pending_thread, thread) else { return };
         let (block_address, process) = threads.locate_thread(thread);
         prefetch_offsets(block_address, &hot_lines.thread_offsets);
         prefetch_offsets(pager.copies.locate_block(process), &hot_lines.static_offsets);

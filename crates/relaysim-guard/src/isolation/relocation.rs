@@ -15,6 +15,7 @@ use super::rules::get_class;
 use crate::memory::address_space::{SMALL_STATICS, is_zero};
 use crate::memory::heaps::{HeapKind, get_selected_heap, is_memory_counted, with_side_heap};
 use relaysim_format::{ClientType, ProcessSlot};
+use relaysim_prefetch::prefetch_lines;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -22,6 +23,7 @@ use std::rc::Rc;
 const MAX_EXCHANGED_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Default)]
+#[repr(align(32))]
 struct Process {
     is_live: bool,
     /// An entry of its table is the linked address of a section that is not fixed.
@@ -221,6 +223,12 @@ impl Pager {
         if entry_offset.is_some() && entry_offsets.len() < MAX_SECTION_COUNT {
             with_side_heap(|| (entry_offsets.extend(entry_offset), copy_offsets.extend(offsets)));
         }
+    }
+
+    #[inline]
+    pub fn prefetch_process_records(&self, process: ProcessSlot) {
+        prefetch_lines(self.relocation.processes.as_ptr().wrapping_add(process.0 as usize), 1);
+        prefetch_lines(self.relocation.inspection_tables.as_ptr().wrapping_add(process.0 as usize), 1);
     }
 
     /// Returns false unless `process` is a client that has been inspected.

@@ -28,10 +28,31 @@ pub unsafe fn emulate_system_call<const COUNT: usize>(number: c_long, arguments:
         // SAFETY: the caller guarantees the arguments.
         SYS_statx => unsafe { serve_call(number, [0, 1, 4, 2].map(get_argument)) },
         // SAFETY: the caller guarantees the arguments.
-        _ => unsafe { serve_call(number, std::array::from_fn(get_argument)) },
+        _ => unsafe { serve_frequent_call(number, std::array::from_fn(get_argument)) },
     }
 }
 
+/// Serves the calls of threads that wait, for whose stacks the large frame of [`serve_call`] would be further cache misses.
+#[inline(always)]
+unsafe fn serve_frequent_call(number: c_long, arguments: [usize; 4]) -> CallResult {
+    let [first, second, third, fourth] = arguments;
+    // SAFETY: each arm accesses only the memory that the kernel would access for `number`.
+    unsafe {
+        match number {
+            SYS_clock_gettime => {
+                let time = read_clock(first as clockid_t);
+                crate::state::get_active_hooks().inspect(|hooks| (hooks.on_clock_read)());
+                write_result(second, timespec { tv_sec: time.as_secs() as i64, tv_nsec: time.subsec_nanos().into() })
+            }
+            SYS_nanosleep => emulate_sleep(first, second),
+            SYS_clock_nanosleep if second as c_int == 0 => emulate_sleep(third, fourth),
+            SYS_futex => futex::emulate_futex(first, second as c_int, third as u32, fourth as _),
+            _ => serve_call(number, arguments),
+        }
+    }
+}
+
+#[inline(never)]
 unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
     let [first, second, third, fourth] = arguments;
     // SAFETY: each arm accesses only the memory that the kernel would access for `number`.
@@ -41,17 +62,10 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
                 entropy::fill_entropy(&mut *locate_buffer(first, second));
                 Ok(second)
             }
-            SYS_clock_gettime => {
-                let time = read_clock(first as clockid_t);
-                crate::state::get_active_hooks().inspect(|hooks| (hooks.on_clock_read)());
-                write_result(second, timespec { tv_sec: time.as_secs() as i64, tv_nsec: time.subsec_nanos().into() })
-            }
             SYS_gettimeofday => {
                 let time = read_clock(CLOCK_REALTIME);
                 write_result(first, timeval { tv_sec: time.as_secs() as i64, tv_usec: time.subsec_micros().into() })
             }
-            SYS_nanosleep => emulate_sleep(first, second),
-            SYS_clock_nanosleep if second as c_int == 0 => emulate_sleep(third, fourth),
             SYS_clock_getres => write_result(second, timespec { tv_sec: 0, tv_nsec: 1 }),
 
             SYS_getpid | SYS_gettid => Ok(identity::get_process_id()),
@@ -103,7 +117,6 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
                 Err(ENOSYS)
             }
 
-            SYS_futex => futex::emulate_futex(first, second as c_int, third as u32, fourth as _),
             SYS_exit | SYS_exit_group => super::exit::exit_process(first as c_int),
             _ => files::emulate_file_call(number, arguments).unwrap_or_else(|| {
                 Err(classify_denied_call(number).deny_call(get_call_name(number), SystemCallName(number)))

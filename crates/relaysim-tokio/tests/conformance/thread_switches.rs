@@ -69,6 +69,28 @@ fn threads_that_spin_together_switch_at_few_yields() {
     assert!((2 * 800..8 * 800).contains(&poll_count), "{poll_count} polls");
 }
 
+#[test]
+fn thread_that_keeps_yielding_switches_less_often_but_never_stops() {
+    const ROUND_COUNT: u64 = 8000;
+    let poll_count = count_process_polls(|| {
+        let spawn_thread = |_| {
+            let main = Box::new(|| {
+                for _ in 0..ROUND_COUNT {
+                    relaysim_core::process::sleep_thread(DELAY).unwrap();
+                    relaysim_core::process::yield_thread();
+                }
+            });
+            relaysim_core::process::spawn_thread(|| (), main, 0, std::panic::Location::caller()).1
+        };
+        for thread in [0, 1].map(spawn_thread) {
+            relaysim_core::process::block_thread(thread, None).unwrap().unwrap();
+        }
+    });
+    // A yield of a new thread would switch in each round.
+    let switch_count = poll_count - 2 * ROUND_COUNT;
+    assert!((ROUND_COUNT / 8..ROUND_COUNT / 3).contains(&switch_count), "{switch_count} switches");
+}
+
 fn count_process_polls(main: fn()) -> u64 {
     let summary = relaysim_core::run(Default::default(), |sim| {
         sim.virtualize_std();

@@ -123,6 +123,12 @@ impl<R> Coroutine<R> {
     }
 }
 
+/// Returns an address at the base of the running coroutine's stack.
+#[inline]
+pub(super) fn locate_parent_link() -> usize {
+    RUNNING_COROUTINE.get().map_or(0, |coroutine| coroutine.yielder.addr().get())
+}
+
 pub(super) fn is_on_event_loop_stack() -> bool {
     matches!(RUNNING_COROUTINE.get(), Some(RunningCoroutine { stack_kind: StackKind::EventLoop, .. }))
 }

@@ -63,9 +63,10 @@ pub fn yield_thread() {
 }
 
 /// Blocks the caller's thread, in async code too, until `future` completes.
+#[inline(always)]
 pub(crate) fn block_until_ready<F: Future + Unpin>(mut future: F) -> F::Output {
     if !can_wait() {
-        return super::poll_once(future).unwrap_or_else(|| reject_wait());
+        return complete_without_waiting(future);
     }
     let thread_guard = block_runtime_thread();
     // A kill drops only the awaited future.
@@ -73,6 +74,12 @@ pub(crate) fn block_until_ready<F: Future + Unpin>(mut future: F) -> F::Output {
         let _thread_guard = &thread_guard;
         Pin::new(&mut future).poll(context)
     }))
+}
+
+#[cold]
+#[inline(never)]
+fn complete_without_waiting<F: Future>(future: F) -> F::Output {
+    super::poll_once(future).unwrap_or_else(|| reject_wait())
 }
 
 fn reject_wait() -> ! {

@@ -20,20 +20,21 @@ pub(super) use worker::sample_suspended_thread;
 
 use super::context::{Driver, ThreadPin, poll_driver_unblocked, with_context_field};
 use super::thread::call_on_thread;
-use super::thread_pool::occupy_pool;
+use super::thread_pool::{PoolGuard, occupy_pool};
 use super::unwinding::{catch_unwind, report_waiting_destructor};
 use super::{get_current_key, with_unconstrained_budget};
-use crate::executor::{BoxedFuture, CallContext, DriverId, Driving, POLL_BUDGET, TaskContext, TaskGroup, ThreadPool};
+use crate::executor::{BoxedFuture, CallContext, Driving, Executor, POLL_BUDGET, TaskContext, TaskGroup, ThreadPool};
 use crate::outcome::fail_run;
+use crate::task_key::TaskKey;
 use crate::world::{World, create_waker, try_with_world, update_world, with_idle_world, with_world};
-use coroutine::{Coroutine, ResumeReason, suspend_coroutine};
+use coroutine::{Coroutine, ResumeReason, locate_parent_link, suspend_coroutine};
 use relaysim_model::{Failure, FailureKind};
 use stack::StackKind;
 use std::any::Any;
 use std::future::poll_fn;
 use std::mem::{ManuallyDrop, replace};
 use std::panic::AssertUnwindSafe;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
@@ -196,62 +197,110 @@ fn wait_as_new_driver<F: Future>(future: F) -> F::Output {
     let finish_call =
         move |()| update_world(move |world| world.executor.get_process(owner).threads.finish_block_on(driver));
     let _guard = scopeguard::guard((), finish_call);
-    wait_as_driver(future, Some(driver))
-}
-
-/// Suspends the current task until `future` completes. A kill drops `future`, and leaks the caller's frames.
-pub(super) fn wait_for_future<F: Future>(future: F) -> F::Output {
-    wait_as_driver(future, None)
-}
-
-/// As [`wait_for_future`]. `future` is polled as `driver`, and the caller's own driver is blocked until the return.
-fn wait_as_driver<F: Future>(future: F, driver: Option<DriverId>) -> F::Output {
-    let outer_driving = copy_task_context().driving;
-    let _guard = outer_driving.id.map(ThreadPool::Driver).map(occupy_pool);
-    let driving = Driving { id: driver, is_exclusive: false, ..outer_driving };
-    let task = get_current_key().expect("only a task can wait");
-    let outer_budget = with_world(|world| replace(&mut world.executor.budget, POLL_BUDGET));
-    let (mut future, mut has_waited, mut is_aborted) = (pin!(Some(future)), false, false);
-    loop {
-        let pending_future = future.as_mut().as_pin_mut().expect("a killed call is never resumed");
-        let waker = create_waker(task);
-        let mut context = Context::from_waker(&waker);
+    let (driving, mut future) =
+        (Driving { id: Some(driver), is_exclusive: false, ..copy_task_context().driving }, pin!(Some(future)));
+    let poll_future = |future: Pin<&mut F>, context: &mut Context<'_>| {
         let poll_future = || {
-            std::task::ready!(poll_driver_unblocked(driver, &context));
-            pending_future.poll(&mut context)
+            std::task::ready!(poll_driver_unblocked(Some(driver), context));
+            future.poll(context)
         };
-        let poll_future = || with_context_field(|context| &mut context.driving, driving, poll_future);
-        if let Poll::Ready(output) = with_call_context(CallContext::BlockOn, poll_future) {
-            with_world(|world| {
-                // The other branches of a cancelled poll make no progress. A thread has no budget, and would poll them forever.
-                let is_stopped = world.executor.is_poll_cancelled() && outer_budget <= POLL_BUDGET;
-                world.executor.budget = if is_stopped { 0 } else { outer_budget };
-                // The wait may have consumed an abort, or a wake that was meant for an enclosing future.
-                if is_aborted {
-                    world.executor.abort_task(task);
-                } else if has_waited
-                    && (outer_driving.id.is_some() || !world.executor.blocking.thread.has_synchronous_root)
-                {
-                    world.executor.wake_task(task);
-                }
-            });
+        with_call_context(CallContext::BlockOn, || {
+            with_context_field(|context| &mut context.driving, driving, poll_future)
+        })
+    };
+    wait_with(future.as_mut(), poll_future)
+}
+
+/// Suspends the current task until `future`, which polls no code under test, completes.
+///
+/// A kill drops `future`, and leaks the caller's frames.
+#[inline(always)]
+pub(super) fn wait_for_future<F: Future>(future: F) -> F::Output {
+    wait_with(pin!(Some(future)), F::poll)
+}
+
+/// As [`wait_for_future`], with `poll` for each poll of `state`.
+///
+/// A resumed thread misses the cache for each line of its frames, so this function keeps few values.
+#[inline(always)]
+fn wait_with<S, T>(
+    mut state: Pin<&mut Option<S>>,
+    mut poll: impl FnMut(Pin<&mut S>, &mut Context<'_>) -> Poll<T>,
+) -> T {
+    let mut wait = Wait::start();
+    loop {
+        let pending_state = state.as_mut().as_pin_mut().expect("a killed call is never resumed");
+        if let Poll::Ready(output) = poll(pending_state, &mut Context::from_waker(&create_waker(wait.task))) {
+            wait.finish();
             return output;
         }
-        has_waited = true;
-        if suspend_task(&mut is_aborted) == ResumeReason::Kill {
-            with_world(|world| world.executor.blocking.has_leaked_frames = true);
-            drop(catch_unwind(AssertUnwindSafe(|| future.set(None))));
-            suspend_coroutine();
+        wait.has_waited = true;
+        if suspend_task(wait.task, &mut wait.is_aborted) == ResumeReason::Kill {
+            abandon_wait(&mut || state.set(None));
         }
     }
 }
 
+struct Wait {
+    task: TaskKey,
+    /// The caller's own driver, which is blocked until the return.
+    driver_guard: Option<PoolGuard>,
+    outer_budget: u32,
+    has_waited: bool,
+    is_aborted: bool,
+}
+
+impl Wait {
+    #[inline(always)]
+    fn start() -> Self {
+        let task = get_current_key().expect("only a task can wait");
+        let driver = with_world(|world| world.executor.blocking.thread.task_context.driving.id);
+        let driver_guard = driver.map(ThreadPool::Driver).map(occupy_pool);
+        let outer_budget = with_world(|world| replace(&mut world.executor.budget, POLL_BUDGET));
+        Self { task, driver_guard, outer_budget, has_waited: false, is_aborted: false }
+    }
+
+    #[inline(always)]
+    fn finish(&self) {
+        with_world(|World { executor, .. }| {
+            // The other branches of a cancelled poll make no progress. A thread has no budget, and would poll them forever.
+            let is_stopped = self.outer_budget <= POLL_BUDGET && executor.is_poll_cancelled();
+            executor.budget = if is_stopped { 0 } else { self.outer_budget };
+            // The wait may have consumed an abort, or a wake that was meant for an enclosing future.
+            if self.is_aborted
+                || self.has_waited && (self.driver_guard.is_some() || !executor.blocking.thread.has_synchronous_root)
+            {
+                self.repeat_wake(executor);
+            }
+        });
+    }
+
+    #[inline(never)]
+    fn repeat_wake(&self, executor: &mut Executor) {
+        if self.is_aborted { executor.abort_task(self.task) } else { executor.wake_task(self.task) }
+    }
+}
+
+/// Calls `drop_state` on the thread of a dead process, which then stays suspended.
+#[cold]
+#[inline(never)]
+fn abandon_wait(drop_state: &mut dyn FnMut()) {
+    with_world(|world| world.executor.blocking.has_leaked_frames = true);
+    drop(catch_unwind(AssertUnwindSafe(drop_state)));
+    suspend_coroutine();
+}
+
 /// Meanwhile, the executor selects the caller's thread for no other task. An abort of the task sets `is_aborted`.
-fn suspend_task(is_aborted: &mut bool) -> ResumeReason {
+#[inline(never)]
+fn suspend_task(task: TaskKey, is_aborted: &mut bool) -> ResumeReason {
     report_waiting_destructor();
-    let task = get_current_key().expect("only a task can wait");
     let thread = with_world(|World { executor, .. }| {
-        executor.blocking.suspensions.start_suspension(task, executor.statics.get_thread(), (&raw const task).addr());
+        executor.blocking.suspensions.start_suspension(
+            task,
+            executor.statics.get_thread(),
+            (&raw const task).addr(),
+            locate_parent_link(),
+        );
         let thread = executor.occupy_thread();
         executor.suspend_thread();
         thread
@@ -274,6 +323,7 @@ fn suspend_task(is_aborted: &mut bool) -> ResumeReason {
 }
 
 /// Returns `None` if `future` would wait.
+#[inline(never)]
 pub(crate) fn poll_once<F: Future>(future: F) -> Option<F::Output> {
     let poll = with_unconstrained_budget(|| pin!(future).poll(&mut Context::from_waker(Waker::noop())));
     if let Poll::Ready(output) = poll { Some(output) } else { None }

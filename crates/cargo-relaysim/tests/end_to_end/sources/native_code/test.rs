@@ -485,6 +485,13 @@ fn floating_point_flags_belong_to_a_thread(sim: &mut Sim) {
         sleep(DELAY / 2).await;
         assert_eq!(fetestexcept(DIVISION_AND_OVERFLOW), expected);
     });
+    // The closure of `with_host` is the test's code, so it leaves the flags of the host.
+    sim.add_invariant("flags", || {
+        for host in ["stable", "restarted"] {
+            relaysim::with_host(host, || feraiseexcept(DIVISION_AND_OVERFLOW));
+        }
+        Ok::<(), String>(())
+    });
 }
 
 #[relaysim::test]
