@@ -142,15 +142,32 @@ fn thread_pool(sim: &mut Sim) {
     add_clients(sim, FEW_CLIENTS, add_task_client);
 }
 
-#[relaysim::test]
-fn restarts_with_threads(sim: &mut Sim) {
+fn schedule_restarts(sim: &mut Sim) {
     const RESTART_INTERVAL: Duration = Duration::from_millis(6);
     let names = Vec::from_iter(list_server_names());
-    names.iter().for_each(|name| sim.add_process(name, || serve_with_readers(8)));
-    add_clients(sim, FEW_CLIENTS, add_task_client);
     for (index, name) in (0..get_duration(sim).div_duration_f64(RESTART_INTERVAL) as u32).zip(names.iter().cycle()) {
         sim.schedule_fault(RESTART_INTERVAL * index, Fault::restart(name, Duration::from_millis(1)));
     }
+}
+
+#[relaysim::test]
+fn restarts_with_threads(sim: &mut Sim) {
+    list_server_names().for_each(|name| sim.add_process(name, || serve_with_readers(8)));
+    add_clients(sim, FEW_CLIENTS, add_task_client);
+    schedule_restarts(sim);
+}
+
+#[relaysim::test]
+fn restarts_with_leaked_memory(sim: &mut Sim) {
+    for name in list_server_names() {
+        sim.add_host(name, || {
+            // A kill cannot free it, as it cannot free what a static owns.
+            std::hint::black_box(vec![vec![1_u8; 1024]; 256].leak());
+            serve_with_task()
+        });
+    }
+    add_clients(sim, FEW_CLIENTS, add_task_client);
+    schedule_restarts(sim);
 }
 
 #[relaysim::test]
