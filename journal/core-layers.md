@@ -49,3 +49,12 @@ The last gain is probably a fixed cost: the kill of a host without a process no 
 
 Under valgrind's defaults every run crashed before its first event, because statics are swapped in a `SIGSEGV` handler.
 It needs `--px-default=allregs-at-mem-access` and `--px-file-backed=allregs-at-mem-access`.
+
+## The network's tables
+
+`Network` then had 334 methods. The fields that each one reaches, directly or through others, showed two groups: a method that sends from a socket or delivers reaches at least 21, and most others at most three.
+134 of the latter moved to the table that they change, and get the others as arguments: 61 to the new `HostTable`, 20 to `UdpTable`, 19 to `TcpTable`, 13 to `AddressTable`, 9 to `DescriptorTable` and 12 to six others.
+Seven cases kept the hash of their seed. `Host` does not contain its sockets and interface, because they are prefetched by index and a packet must read one line per host.
+
+**Open.** 200 methods remain: the packet path, the faults and the set-up. The crate's top-level modules have no import cycle, but 24 of the 47 below `network/` form one, mostly because `Host` aggregates types of
+modules that also use `HostTable`. Those types would need modules of their own. So do 9 modules of `fault/`, and 6 and 2 of `executor/`.

@@ -80,5 +80,5 @@ overlap except in the last row, so a cost of a few percent is neither shown nor 
 - Multicast between hosts and `preserve_ports` on a shared gateway still read other hosts' state, and need one shard. Memberships and bound ports could be announcements.
 - The members of a `Translated` service share one flow table, and so one shard. A table per member needs a rule for a flow that has moved.
 - Two hosts of one gateway that draw the same port in one tick are ordered by their turns. That order is equal for every shard count.
-- `Host` owns the state, but `Network` still has about 310 methods, because sockets and links call each other. Splitting it needs the link layer to
+- `Network` [still has the methods that send or deliver](core-layers.md#the-networks-tables), because sockets and links call each other. Splitting those needs the link layer to
   return packets instead of calling `dispatch_packet`, and to report departures instead of releasing send buffers.

@@ -60,13 +60,43 @@ walks together, when the woken tasks are distributed, left 7%. With the thread-l
 
 **Descriptors** had four hash tables, and a blocking call made about fifteen probes. They now have two and a slab. That was not timed by itself.
 
+## A third round: cache lines per resumption
+
+The profiles were flat, and the earlier rounds had blamed the TLB. A C loop over 5,000 stacks took 109 to 131 ns per dependent load, but only 20 ns per page with prefetches in a tight loop. So a resumption
+costs what its unprefetched lines cost, and samples by instruction showed which those were. Cells are ns per delivery over 8 virtual seconds on a busy machine. Each step alternated with its predecessor
+in slices of 100 ms on one core, once, so compare only the two figures of a cell.
+
+| Step | `plain` | 4 readers | 64 readers | A channel to 16 threads | A thread per session |
+| --- | --- | --- | --- | --- | --- |
+| 1. Fewer tables and switches | 762, 739 | 1,363, 1,233 | 2,416, 2,030 | 4,259, 3,230 | 2,953, 2,252 |
+| 2. No `block_on` context in a system call; stack pages in one loop | 682, 751 | 1,265, 1,550 | 2,362, 2,180 | 3,820, 3,545 | 2,510, 2,423 |
+| 3. Small frames; the stack's base and the next reader are prefetched | 752, 688 | 1,276, 1,310 | 1,917, 1,627 | 2,740, 2,555 | 2,047, 1,501 |
+
+The parts of a step were not timed separately. Step 1 had these:
+
+| Before | Now |
+| --- | --- |
+| Three switches of the thread pointer: to a worker, to the thread, and back | One. The table of suspensions names the thread |
+| About ten probes of the descriptor tables and of a table of readers per blocking receive | One. A temporary reference holds the index of its description, which has the readers and the timeouts |
+| std's sockets went through `msghdr` and `sockaddr`, and sent on the slow route | A datagram with one buffer goes to the socket directly |
+| Descriptor, socket and receive buffer were cold | The suspension records their lines |
+| A B-tree of futex waiters | A hash table of queues |
+| The first yield after each wait switched: 2.72 polls per delivery for 16 receivers | The probability falls to 1/8 over a thread's first 2,048 yields: 1.83 polls. Every order remains possible, and a test's few yields are as before |
+
+**Wrong guess.** Step 2 was meant to shrink the frames, and gained almost nothing. The prologues still reserved 1.0 to 1.7 KiB each, for values that a wait never touches: an inlined `Process::default()`,
+a `Failure`, an aligned entry for `Vec::resize`, and the guard's `match` over all system calls. That put the used lines outside the prefetched range. Step 3 outlined them. `objdump` shows this, and no profile does.
+
+**Not built.** Waking the latest reader instead of the oldest would keep one stack warm, but Linux wakes the oldest. Skipping the resumption of a reader whose datagram another has taken would save two of five
+resumptions with many readers. It must not lose a timeout that expires while the task is parked or waits for a CPU. Postponing that wake instead would hide the races between readers.
+
 [production-cliffs.md](production-cliffs.md) has the final figures.
 
 ## Open work
 
-- A thread's stack is a page of its own in a page table of its own, so each resumption among thousands misses the TLB. Only small stacks could share a huge page.
-- A resumption makes three switches of the thread pointer: to the process's worker, to the thread, and back. The table of suspensions has the thread, so one would do.
-- A receive with a timeout parses `SO_RCVTIMEO` from a B-tree each time (3%). The futex table is a B-tree too, 12% of 16 receivers of a channel.
+- A thread's stack is a page of its own in a page table of its own, so each resumption among thousands misses the TLB (7% of a thread per session). All stacks also start at one offset in their page: other offsets
+  gave the C loop 1.2x.
+- Nothing keeps the frames of a wait small. A failure path that is inlined into one costs up to 1.3x, which only `cargo xtask bench-cliffs` shows.
+- Each new thread copies 4.8 KiB of thread-locals and glibc's control block, 9% of 10,000 concurrent calls of `spawn_blocking`.
 - A process with thousands of blocked polls scans its workers at each: 9 µs with 4,000.
 - A runtime with thread hooks scans its workers for a free one at each poll: 12 µs with 300 calls of `block_in_place` in progress, and 3 µs with 30.
 - A datagram still wakes every task in `recv` of its socket, as in tokio.
