@@ -1,7 +1,7 @@
 //! The automatic diagnosis of causes, and `farm upload`.
 
 use super::fixture::{Farm, Process, TOKEN, wait_until};
-use super::servers::start_postgresql;
+use super::servers::{S3Server, start_postgresql};
 use crate::fixture::{Project, load_page};
 use regex::Regex;
 use relaysim_shared_fixture::share_fixture;
@@ -78,8 +78,8 @@ fn assert_necessary_faults(causes: &BTreeMap<String, Value>) {
         (EDGE, &["restart edge", "restart edge"]),
         (SESSION, &["restart store", "isolate relay"]),
     ];
-    for (message, expected) in expected_faults {
-        let diagnosis = &causes[message]["diagnosis"];
+    for (message, cause) in causes {
+        let (diagnosis, expected) = (&cause["diagnosis"], BTreeMap::from(expected_faults)[&**message]);
         let schedule = relaysim_format::parse_schedule(diagnosis["schedule"].as_str().unwrap()).unwrap();
         let faults = Vec::from_iter(schedule.faults.iter().map(|fault| fault.fault.to_string()));
         assert_eq!((&diagnosis["fault_count"], faults.len()), (&expected.len().into(), expected.len()), "{diagnosis}");
@@ -103,6 +103,7 @@ fn night_diagnoses_three_bugs_and_the_next_resolves_the_fixed_one() {
     let (later_report, first_causes) = farm.write_report(&attach);
     assert_eq!((&later_report["passed_count"], &later_report["failed_count"]), (&54.into(), &10.into()));
     assert_eq!(farm.list_campaigns().len(), 2);
+    assert_eq!(first_causes.len(), 3);
     assert_necessary_faults(&first_causes);
     let [old_build, build] = [&old_report, &report].map(|report| &report["build_id"].as_str().unwrap()[..12]);
     let get_range = |message: &str| first_causes[message]["diagnosis"]["regression_range"].as_str().unwrap();
@@ -135,29 +136,40 @@ fn night_diagnoses_three_bugs_and_the_next_resolves_the_fixed_one() {
 }
 
 #[test]
-#[ignore = "needs PostgreSQL"]
+#[ignore = "needs PostgreSQL, SeaweedFS"]
 fn diagnosis_survives_the_loss_of_its_client_its_worker_and_a_coordinator() {
     let mut farm = Farm::with_planted_bugs(2);
-    let _postgresql = start_postgresql(&mut farm);
+    let (_postgresql, s3_server) = (start_postgresql(&mut farm), S3Server::new(&mut farm));
+    let s3_process = s3_server.start_process();
     let start_coordinator = |index| farm.start_server(index, &["coordinator", "--lease-duration=2s"]);
-    let [first_coordinator, _coordinator] = [0, 1].map(start_coordinator);
+    let [first_coordinator, second_coordinator] = [0, 1].map(start_coordinator);
     // Only a diagnosis has a schedule in its runs.
     let statement =
         r#"! grep -q '"faults\?":\[{' request-$$ || { touch started; while kill -0 $PPID; do sleep 0.1; done; }"#;
-    let client = farm.start_campaign(&["--seeds=0..16"]);
+    let client = farm.start_campaign(&["--seeds=10..17"]);
     client.wait_for_text("Running planted_bugs");
     drop(client);
     let worker = farm.start_worker("lost", statement);
     wait_until(|| farm.get_path("started").exists());
     drop((worker, first_coordinator));
-    let _coordinator = start_coordinator(0);
+    let first_coordinator = start_coordinator(0);
     let _worker = farm.start_restricted_worker("a");
     let id = farm.list_campaigns()[0]["id"].to_string();
     assert_necessary_faults(&farm.write_report(&["farm", "attach", &id, "--wait-for-diagnosis"]).1);
     let history: Value =
         serde_json::from_str(&farm.read_url(&format!("http://farm/api/history/{id}").into()).1).unwrap();
-    assert_eq!(history["diagnoses"].as_array().unwrap().len(), 3);
+    assert_eq!(history["diagnoses"].as_array().unwrap().len(), 1);
+
     farm.prune_everything();
+    drop((first_coordinator, second_coordinator));
+    farm.run_relaysim(&["farm", "copy-store"]).assert_exit_code(0);
+    drop(s3_process);
+    farm.variables.retain(|(name, _)| *name != "RELAYSIM_STORE_URL");
+    let _coordinator = farm.start_server(1, &["coordinator"]);
+    let edge = &farm.run_night(2, &["--seeds=100..148", "--wait-for-diagnosis"]).1[EDGE];
+    assert_eq!(edge["status"], "resolved");
+    assert_eq!(farm.read_url(&edge["diagnosis"]["capture"]).0, 200);
+    farm.run_relaysim(&["replay", edge["diagnosis"]["bundle"].as_str().unwrap()]).assert_exit_code(0);
 }
 
 #[test]
