@@ -7,7 +7,8 @@ use crate::output_file::check_output_path;
 use crate::recorded_run::{BundleArguments, RecordedRun, save_bundle};
 use anyhow::{Result, ensure};
 use relaysim_debug::{
-    DebugError, FailureRate, Recommendation, Reliability, ShrinkOptions, ShrinkResult, shrink_failure,
+    DebugError, FailureRate, Recommendation, Reliability, ShrinkOptions, ShrinkResult, recommend_schedule,
+    shrink_failure,
 };
 use relaysim_format::{Bundle, FaultSchedule, format_schedule};
 use relaysim_runner::{escape_control_characters, format_virtual_time, render_failure, write_durably};
@@ -79,8 +80,9 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         save_failure(bundle, executable.path(), schedule_path, bundle_path)
             .map_err(|error| DebugError::Output(io::Error::other(error)))
     };
-    let ShrinkResult { bundle, run_count, is_timed_out, reliability } =
-        shrink_failure(&executable, &*executor, &run.bundle, options, &save_progress)?;
+    let result = shrink_failure(&executable, &*executor, &run.bundle, options, &save_progress)?;
+    let Reliability { original_failure_rate, recommendation } = recommend_schedule(&*executor, &run.bundle, &result)?;
+    let ShrinkResult { bundle, run_count, is_timed_out, is_confirmed, failure_rate, .. } = result;
 
     let faults = &bundle.summary.schedule.faults;
     let (original_count, elapsed) = (run.bundle.summary.schedule.faults.len(), start_time.elapsed());
@@ -96,8 +98,12 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     if is_timed_out {
         lines.push(format!("note: --timeout {} passed; shrink the new bundle to continue", arguments.timeout));
     }
+    if !is_confirmed {
+        lines.push(
+            "note: the timeout passed before the new bundle had replayed; check it with `relaysim replay`".into(),
+        );
+    }
     lines.push(render_failure(&bundle.spec, &bundle.summary, Some(&bundle_path.to_string_lossy())));
-    let Reliability { failure_rate, original_failure_rate, recommendation } = reliability;
     let format_rate = |rate: FailureRate| format!("{} of {}", rate.failure_count, rate.seed_count);
     let comparison = original_failure_rate.map(|rate| format!("; the original fails {}", format_rate(rate)));
     lines.push(format!(

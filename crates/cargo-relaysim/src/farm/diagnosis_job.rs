@@ -101,8 +101,10 @@ impl Job<'_> {
             seed_count: rate.seed_count,
         };
         let mut findings = self.save_bundle(&result.bundle)?;
-        findings.failure_rate = Some(convert_rate(result.reliability.failure_rate));
-        if let Some(Recommendation::Larger(schedule, rate)) = result.reliability.recommendation {
+        findings.failure_rate = Some(convert_rate(result.failure_rate));
+        if let Some(Recommendation::Larger(schedule, rate)) =
+            relaysim_debug::recommend_schedule(&self.executor, original, &result)?.recommendation
+        {
             findings.larger_schedule = Some((schedule, convert_rate(rate)));
         }
         if result.is_timed_out {

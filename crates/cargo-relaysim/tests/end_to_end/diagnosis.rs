@@ -76,7 +76,10 @@ fn check_branch_outputs(project: &Project) {
     let bundle = &record_failures(project, &["lost_update"])[0];
     let run_explain = |options: &[&str]| project.run_relaysim(&[&["explain", bundle, "--causality"], options].concat());
     assert!(!run_explain(&[]).stdout.contains("necessary"));
-    assert_eq!(run_explain(&["--jobs=1"]).assert_contains("Decisive window").stdout, run_explain(&["--jobs=4"]).stdout);
+    assert_eq!(
+        run_explain(&["--jobs=1"]).assert_contains("Decisive window").stdout,
+        run_explain(&["--jobs=100"]).stdout
+    );
     run_explain(&["--output=page.html", "--save-branch=branch.bundle"]).assert_exit_code(0);
     assert!(project.read_file("page.html").contains("<polyline points=\"0,"));
     project.run_relaysim(&["replay", "branch.bundle"]).assert_exit_code(0).assert_contains("PASS lost_update");

@@ -2,6 +2,7 @@
 
 use itertools::Itertools;
 use relaysim_report::BranchPoint;
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
 /// With this many points, the search stops returning to other intervals. A gradual rise would otherwise split them all.
@@ -72,6 +73,18 @@ pub(super) fn find_last_rise<Error>(
         }
     }
     Ok(None)
+}
+
+/// Returns the times that a search can ask for after it has divided the intervals between `times_ns`, soonest first.
+pub(super) fn list_later_times(times_ns: &[u64], width_ns: u64) -> impl Iterator<Item = u64> + use<> {
+    let mut intervals = VecDeque::from_iter(times_ns.array_windows().copied());
+    let divisions = std::iter::from_fn(move || {
+        let interval @ [start_ns, end_ns] = intervals.pop_front()?;
+        let Some(times_ns) = divide_interval(interval, width_ns) else { return Some(Vec::new()) };
+        intervals.extend([&[start_ns][..], &times_ns, &[end_ns]].concat().array_windows());
+        Some(times_ns)
+    });
+    divisions.flatten()
 }
 
 /// Returns the times that divide an interval into thirds, or `None` if it spans at most `width_ns`.

@@ -61,6 +61,10 @@ pub fn measure_causality(
     let failure = bundle.summary.get_failure().ok_or(DebugError::NotBranchable("a run that did not fail"))?;
     let hang_timeout = find_trial_hang_timeout(executable, bundle, &Cancellation::new())?
         .ok_or(DebugError::NotBranchable(DebugError::SHORT_HANG_DESCRIPTION))?;
+    let end_ns = (bundle.summary.end_time_ns + 1).next_multiple_of(1_000_000);
+    // One significant digit keeps the times readable.
+    let unit_ns = 10_u64.pow((end_ns / MIN_WINDOW_COUNT).ilog10());
+    let width_ns = options.max_window_ns.clamp(1, end_ns / MIN_WINDOW_COUNT / unit_ns * unit_ns);
     let (cause, outcomes) = (CauseKey::from_failure(failure), BTreeMap::new());
     let mut runner = BranchRunner {
         executor,
@@ -72,8 +76,12 @@ pub fn measure_causality(
         target: TrialTarget::from_bundle(bundle, hang_timeout),
         outcomes,
         redraws: true,
+        used_counts: BTreeMap::new(),
+        end_ns,
+        width_ns,
+        max_branch_count: options.branch_count.get(),
     };
-    let max_branch_count = options.branch_count.get();
+    let max_branch_count = runner.max_branch_count;
     let affordable_count = (POINT_EVENT_COUNT / bundle.summary.counters.event_count.max(1)).max(MIN_BRANCH_COUNT);
     let mut branch_counts = max_branch_count.min(affordable_count as u32)..=max_branch_count;
 
@@ -84,7 +92,8 @@ pub fn measure_causality(
     let first_points = match runner.measure_points(&origins, *branch_counts.start()) {
         // Such a build can only omit faults, so all its branches from one time are equal.
         Err(DebugError::Attempt(AttemptError::UnsupportedBranch)) => {
-            (runner.redraws, branch_counts) = (false, 1..=1);
+            (runner.redraws, runner.max_branch_count, branch_counts) = (false, 1, 1..=1);
+            runner.used_counts.clear();
             origins = vec![Origin { time_ns: 0, omits_later_faults: true }];
             runner.measure_points(&origins, 1)?
         }
@@ -94,14 +103,10 @@ pub fn measure_causality(
         first_points.iter().position(|point| point.compute_probability() < MAX_INITIAL_PROBABILITY).unwrap_or(0);
     let create_origin = |&time_ns: &u64| Origin { time_ns, ..origins[index] };
 
-    let end_ns = (bundle.summary.end_time_ns + 1).next_multiple_of(1_000_000);
     let mut points = vec![
         first_points[index],
         BranchPoint { time_ns: end_ns, branch_count: 1, failure_count: 1, other_failure_count: 0 },
     ];
-    // One significant digit keeps the times readable.
-    let unit_ns = 10_u64.pow((end_ns / MIN_WINDOW_COUNT).ilog10());
-    let width_ns = options.max_window_ns.clamp(1, end_ns / MIN_WINDOW_COUNT / unit_ns * unit_ns);
     let mut measure_points =
         |times_ns: &[u64], count| runner.measure_points(&Vec::from_iter(times_ns.iter().map(create_origin)), count);
     let window = bisection::find_largest_rise(&mut points, width_ns, branch_counts.clone(), &mut measure_points)?;
@@ -135,7 +140,7 @@ pub fn measure_causality(
 }
 
 /// What the branches of one point share.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
 struct Origin {
     time_ns: u64,
     omits_later_faults: bool,
@@ -160,15 +165,71 @@ struct BranchRunner<'a> {
     redraws: bool,
     /// The index of an outcome is the seed of its branch.
     outcomes: BTreeMap<Origin, Vec<BranchOutcome>>,
+    /// How many of `outcomes` the search has asked for. It never sees the others, so the job count changes no result.
+    used_counts: BTreeMap<Origin, u32>,
+    end_ns: u64,
+    width_ns: u64,
+    max_branch_count: u32,
 }
 
 impl BranchRunner<'_> {
-    /// Runs further branches until each of `origins` has at least `branch_count`.
+    /// Returns the points of `origins`, each with at least `branch_count` branches.
     fn measure_points(&mut self, origins: &[Origin], branch_count: u32) -> Result<Vec<BranchPoint>, DebugError> {
-        let branches = Vec::from_iter(origins.iter().flat_map(|&origin| {
+        for &origin in origins {
+            self.used_counts
+                .entry(origin)
+                .and_modify(|count| *count = branch_count.max(*count))
+                .or_insert(branch_count);
+        }
+        let mut branches = Vec::from_iter(self.list_missing_branches(origins, branch_count));
+        if !branches.is_empty() {
+            let job_count = self.executor.count_jobs().get();
+            let later_origins = [origins, &self.list_later_origins(origins, job_count)].concat();
+            let counts = [branch_count, self.max_branch_count];
+            let all_branches = counts.into_iter().flat_map(|count| self.list_missing_branches(&later_origins, count));
+            branches = all_branches.unique().take(job_count.max(branches.len())).collect();
+            self.run_branches(branches)?;
+        }
+        let points = origins.iter().map(|origin| {
+            let outcomes = self.get_used_outcomes(*origin);
+            let count_outcomes = |expected| outcomes.iter().filter(|&&outcome| outcome == expected).count() as u32;
+            BranchPoint {
+                time_ns: origin.time_ns,
+                branch_count: outcomes.len() as u32,
+                failure_count: count_outcomes(BranchOutcome::SameCause),
+                other_failure_count: count_outcomes(BranchOutcome::OtherCause),
+            }
+        });
+        Ok(points.inspect(self.on_progress).collect())
+    }
+
+    fn get_used_outcomes(&self, origin: Origin) -> &[BranchOutcome] {
+        &self.outcomes[&origin][..self.used_counts[&origin] as usize]
+    }
+
+    /// Returns the origins and seeds that must run until each of `origins` has `branch_count` outcomes.
+    fn list_missing_branches(&self, origins: &[Origin], branch_count: u32) -> impl Iterator<Item = (Origin, u64)> {
+        origins.iter().flat_map(move |&origin| {
             let start_seed = self.outcomes.get(&origin).map_or(0, Vec::len) as u64;
             (start_seed..branch_count.into()).map(move |seed| (origin, seed))
-        }));
+        })
+    }
+
+    /// Returns up to `count` origins that the search can ask for after `origins`. Idle jobs run those in advance.
+    fn list_later_origins(&self, origins: &[Origin], count: usize) -> Vec<Origin> {
+        // At the start, both kinds of branches are measured. Omitting faults is the likelier kind only for a schedule.
+        let (first, last) = (origins[0], origins[origins.len() - 1]);
+        let model = if self.bundle.spec.schedule.is_some() { last } else { first };
+        let used_times_ns = self.used_counts.keys().map(|origin| origin.time_ns);
+        let start_ns = used_times_ns.clone().rfind(|&time_ns| time_ns < first.time_ns);
+        let end_ns = used_times_ns.clone().find(|&time_ns| time_ns > last.time_ns).unwrap_or(self.end_ns);
+        let times_ns = start_ns.into_iter().chain(origins.iter().map(|origin| origin.time_ns)).chain([end_ns]);
+        let later_times_ns = bisection::list_later_times(&times_ns.dedup().collect_vec(), self.width_ns);
+        later_times_ns.take(count).map(|time_ns| Origin { time_ns, ..model }).collect()
+    }
+
+    /// The seeds of each origin must continue those of its outcomes.
+    fn run_branches(&mut self, branches: Vec<(Origin, u64)>) -> Result<(), DebugError> {
         let cutoff = get_cutoff(Duration::from_nanos(self.bundle.summary.end_time_ns));
         let trials = Vec::from_iter(branches.iter().map(|&(origin, seed)| self.create_trial(origin, seed, cutoff)));
         let (mut outcomes, mut verified_origins) = (vec![None; trials.len()], BTreeSet::new());
@@ -186,17 +247,7 @@ impl BranchRunner<'_> {
         for ((origin, _), outcome) in branches.into_iter().zip(outcomes) {
             self.outcomes.entry(origin).or_default().push(outcome.ok_or(DebugError::BranchTimeout)?);
         }
-        let points = origins.iter().map(|origin| {
-            let outcomes = &self.outcomes[origin];
-            let count_outcomes = |expected| outcomes.iter().filter(|&&outcome| outcome == expected).count() as u32;
-            BranchPoint {
-                time_ns: origin.time_ns,
-                branch_count: outcomes.len() as u32,
-                failure_count: count_outcomes(BranchOutcome::SameCause),
-                other_failure_count: count_outcomes(BranchOutcome::OtherCause),
-            }
-        });
-        Ok(points.inspect(self.on_progress).collect())
+        Ok(())
     }
 
     fn classify_branch(&self, outcome: Option<Outcome>) -> BranchOutcome {
@@ -209,7 +260,7 @@ impl BranchRunner<'_> {
 
     /// Returns a branch from `origin` that lacks the recorded cause even after the cutoff.
     fn find_counterexample(&self, executable: &Executable, origin: Origin) -> Result<Option<Bundle>, DebugError> {
-        let branches = self.outcomes[&origin].iter().zip(0..).sorted();
+        let branches = self.get_used_outcomes(origin).iter().zip(0..).sorted();
         let seeds = branches.filter(|&(&outcome, _)| outcome != BranchOutcome::SameCause).map(|(_, seed)| seed);
         let trials = Vec::from_iter(seeds.map(|seed| self.create_trial(origin, seed, Duration::MAX)));
         // A farm keeps no bundle of a branch that passes.

@@ -1,18 +1,20 @@
 //! Schedules that are smaller than the schedule of a failed run.
 
-use super::planner::{START_TIME_DIVISORS, Selection};
+use super::inference::{Selection, Variation};
 use super::ranking::list_started_faults;
-use crate::cutoff::get_cutoff;
+use crate::cutoff::{estimate_cost, get_cutoff};
 use itertools::Itertools;
 use relaysim_format::{Fault, FaultKind, FaultSchedule, Link, MAX_VIRTUAL_TIME, RunSummary, ScheduledFault, Traffic};
 use std::time::Duration;
 
 /// Durations and strengths are divided by these factors.
 const WEAKENING_DIVISORS: [u32; 2] = [8, 2];
+/// A random weakening divides by a power of two up to this one.
+const MAX_DIVISOR_EXPONENT: u32 = 13;
 /// Faults move no earlier than this, so that they do not change from disturbing traffic to disturbing start-up.
 const MIN_START_TIME: Duration = Duration::from_secs(5);
-/// The start of a process and of its connections costs about as much as this virtual time.
-const START_UP_COST: Duration = Duration::from_secs(5);
+/// The start time of the first fault is divided by one of these, and the other faults move with it.
+const START_TIME_DIVISORS: [u32; 3] = [32, 4, 1];
 /// Its multiples differ modulo the usual periods of timers.
 const PHASE_STEP: Duration = Duration::from_millis(37);
 const MIN_LOSS_PROBABILITY: f64 = 0.01;
@@ -39,30 +41,48 @@ fn compute_shift(summary: &RunSummary, indices: impl Iterator<Item = usize>, div
 }
 
 /// Keeps the faults at `indices` in the order of the schedule, and starts them `shift` earlier.
-pub(super) fn select_faults(summary: &RunSummary, indices: impl Iterator<Item = usize>, shift: Duration) -> Candidate {
+fn select_faults(summary: &RunSummary, indices: impl Iterator<Item = usize>, shift: Duration) -> Candidate {
     let faults = indices.sorted().map(|index| &summary.schedule.faults[index]);
     let faults = faults.map(|fault| ScheduledFault { at: fault.at - shift, ..fault.clone() });
     Candidate::new(faults.collect(), Duration::from_nanos(summary.end_time_ns).saturating_sub(shift))
 }
 
-/// Returns the candidate for an attempt of `selection`, and the offset of its seed.
-pub(super) fn create_attempt(summary: &RunSummary, selection: &Selection, attempt_index: u32) -> (Candidate, u32) {
-    let shift = compute_shift(summary, selection.faults.ones(), selection.start_time_divisor);
+/// Returns the time by which the faults of `selection` move, and that for the next smaller divisor. `indices` has the
+/// started faults.
+fn compute_shifts(summary: &RunSummary, indices: &[usize], selection: &Selection) -> (Duration, Option<Duration>) {
+    let [earliest, earlier, _] = START_TIME_DIVISORS;
+    let get_shift =
+        |divisor| compute_shift(summary, selection.faults.ones().map(|position| indices[position]), divisor);
+    match selection.variation {
+        Variation::Earliest => (get_shift(earliest), Some(get_shift(earlier))),
+        Variation::Earlier => (get_shift(earlier), Some(Duration::ZERO)),
+        Variation::Prefix | Variation::None | Variation::Seed => (Duration::ZERO, None),
+    }
+}
+
+/// Returns the candidate for an attempt of `selection`, and the offset of its seed. `indices` has the started faults.
+pub(super) fn create_attempt(
+    summary: &RunSummary,
+    indices: &[usize],
+    selection: &Selection,
+    attempt_index: u32,
+) -> (Candidate, u32) {
+    let (shift, _) = compute_shifts(summary, indices, selection);
+    let attempt_index = attempt_index + u32::from(selection.variation == Variation::Seed);
     // The seed decides latencies and routes, so every second attempt keeps it, and changes the timers' phases instead.
-    let (shift, seed_offset) = match shift.checked_sub(PHASE_STEP * attempt_index) {
-        Some(shift) if attempt_index % 2 == 1 => (shift, 0),
-        _ => (shift, attempt_index),
-    };
-    (select_faults(summary, selection.faults.ones(), shift), seed_offset)
+    let (delay, seed_offset) =
+        if attempt_index % 2 == 1 { (PHASE_STEP * attempt_index, 0) } else { (Duration::ZERO, attempt_index) };
+    let mut candidate = select_faults(summary, selection.faults.ones().map(|position| indices[position]), shift);
+    candidate.schedule.faults.iter_mut().for_each(|fault| fault.at += delay);
+    candidate.cutoff += delay;
+    (candidate, seed_offset)
 }
 
 /// Returns the cost of a trial of `selection` in runs of `summary`, or `None` if a smaller divisor gives the same times.
-pub(super) fn estimate_cost(summary: &RunSummary, selection: &Selection) -> Option<f64> {
-    let get_shift = |divisor| compute_shift(summary, selection.faults.ones(), divisor);
-    let get_cost = |shift| START_UP_COST + get_cutoff(Duration::from_nanos(summary.end_time_ns).saturating_sub(shift));
-    let shift = get_shift(selection.start_time_divisor);
-    let smaller_divisor = START_TIME_DIVISORS.into_iter().find(|&divisor| divisor < selection.start_time_divisor);
-    (smaller_divisor.map(get_shift) != Some(shift)).then(|| get_cost(shift).div_duration_f64(get_cost(Duration::ZERO)))
+pub(super) fn estimate_relative_cost(summary: &RunSummary, indices: &[usize], selection: &Selection) -> Option<f64> {
+    let get_cost = |shift| estimate_cost(get_cutoff(Duration::from_nanos(summary.end_time_ns).saturating_sub(shift)));
+    let (shift, smaller_shift) = compute_shifts(summary, indices, selection);
+    (smaller_shift != Some(shift)).then(|| get_cost(shift).div_duration_f64(get_cost(Duration::ZERO)))
 }
 
 /// Returns the empty schedule, those that lack one started fault, and that of all started faults if it is smaller.
@@ -81,40 +101,64 @@ pub(super) fn list_removals(summary: &RunSummary) -> Vec<Candidate> {
 
 /// Returns schedules in which the fault at `index` is shorter or weaker.
 pub(super) fn list_weakenings(summary: &RunSummary, index: usize) -> Vec<Candidate> {
-    let (original, failure_time) = (&summary.schedule.faults[index].fault, Duration::from_nanos(summary.end_time_ns));
-    let mut candidates = Vec::new();
-    let mut add_variant = |delay: Duration, fault: Fault| {
-        let mut faults = summary.schedule.faults.clone();
-        match &mut faults[index].trigger {
-            Some(trigger) => trigger.delay += delay,
-            None => faults[index].at += delay,
+    let (faults, failure_time) = (&summary.schedule.faults, Duration::from_nanos(summary.end_time_ns));
+    let variants =
+        WEAKENING_DIVISORS.into_iter().flat_map(|divisor| list_weaker_faults(&faults[index], failure_time, divisor));
+    Vec::from_iter(
+        variants
+            .map(|variant| Candidate::new([&faults[..index], &[variant], &faults[index + 1..]].concat(), failure_time)),
+    )
+}
+
+/// Returns a schedule in which random faults are shorter or weaker, and the binary logarithm of its divisors' product.
+pub(super) fn draw_weakening(summary: &RunSummary, rng: &mut fastrand::Rng) -> (Candidate, u32) {
+    let (mut faults, failure_time) = (summary.schedule.faults.clone(), Duration::from_nanos(summary.end_time_ns));
+    let (probability, mut total_exponent) = (rng.f64().powi(2), 0);
+    // The second pass can add the strength to the duration.
+    for index in (0..faults.len()).cycle().take(2 * faults.len()) {
+        let mut variants = Vec::from_iter((1..=MAX_DIVISOR_EXPONENT).flat_map(|exponent| {
+            let variants = list_weaker_faults(&faults[index], failure_time, 1 << exponent);
+            variants.into_iter().map(move |variant| (variant, exponent))
+        }));
+        if !variants.is_empty() && rng.f64() < probability {
+            let (variant, exponent) = variants.swap_remove(rng.usize(..variants.len()));
+            (faults[index], total_exponent) = (variant, total_exponent + exponent);
         }
-        faults[index].fault = fault;
-        candidates.push(Candidate::new(faults, failure_time));
+    }
+    (Candidate::new(faults, failure_time), total_exponent)
+}
+
+fn list_weaker_faults(scheduled: &ScheduledFault, failure_time: Duration, divisor: u32) -> Vec<ScheduledFault> {
+    let (original, mut variants) = (&scheduled.fault, Vec::new());
+    let mut add_variant = |delay: Duration, fault: Fault| {
+        let mut variant = ScheduledFault { fault, ..scheduled.clone() };
+        match &mut variant.trigger {
+            Some(trigger) => trigger.delay += delay,
+            None => variant.at += delay,
+        }
+        variants.push(variant);
     };
     // The part of a permanent fault that follows the failure has no effect.
     let duration = if original.duration >= MAX_VIRTUAL_TIME { failure_time * 2 } else { original.duration };
-    for divisor in WEAKENING_DIVISORS {
-        if let Some(shorter) = divide_duration(duration, divisor) {
-            // Either the start or the end of the fault stays.
-            for delay in [Duration::ZERO, duration - shorter] {
-                add_variant(delay, Fault { duration: shorter, ..original.clone() });
-            }
-        }
-        if let Some(kind) = weaken_kind(&original.kind, divisor) {
-            add_variant(Duration::ZERO, Fault { kind, ..original.clone() });
-        }
-        if let Some(traffic) = narrow_traffic(&original.traffic, divisor) {
-            add_variant(Duration::ZERO, Fault { traffic, ..original.clone() });
+    if let Some(shorter) = divide_duration(duration, divisor) {
+        // Either the start or the end of the fault stays.
+        for delay in [Duration::ZERO, duration - shorter] {
+            add_variant(delay, Fault { duration: shorter, ..original.clone() });
         }
     }
-    if let FaultKind::Link { peer, link } = &original.kind {
+    if let Some(kind) = weaken_kind(&original.kind, divisor) {
+        add_variant(Duration::ZERO, Fault { kind, ..original.clone() });
+    }
+    if let Some(traffic) = narrow_traffic(&original.traffic, divisor) {
+        add_variant(Duration::ZERO, Fault { traffic, ..original.clone() });
+    }
+    if let (2, FaultKind::Link { peer, link }) = (divisor, &original.kind) {
         for link in list_simpler_links(**link) {
             let kind = FaultKind::Link { peer: peer.clone(), link: Box::new(link) };
             add_variant(Duration::ZERO, Fault { kind, ..original.clone() });
         }
     }
-    candidates
+    variants
 }
 
 /// Returns `link` without each of its settings in turn.

@@ -1,33 +1,40 @@
 //! Reduces the fault schedule of a failure while the cause stays the same.
 //!
-//! Each step lists candidate schedules, tries each with several seeds, and adopts the first trial in list order that
-//! fails with the original cause. The result therefore does not depend on the number of jobs or on load.
+//! Rounds of planned trials first remove most faults. Each later step lists candidate schedules, tries each with several
+//! seeds, and adopts the first trial in list order that fails with the original cause. The search is a deterministic
+//! function of the job count and of the sequence of results.
 
 mod candidate;
+mod inference;
 mod planner;
 mod ranking;
 mod regression;
 mod removal;
+mod subsets;
 mod trial;
 
 use crate::cutoff::get_cutoff;
 use crate::source::verify_execution;
-use crate::{DebugError, TraceSource, TrialExecutor, explain_failure};
+use crate::{DebugError, TrialExecutor, TrialTarget};
 use candidate::Candidate;
-pub use regression::{FailureRate, Recommendation, Reliability};
-use relaysim_format::{Bundle, Capture, FaultSchedule, RunRequest, RunSummary};
-use relaysim_report::Explanation;
+pub use regression::{FailureRate, Recommendation, Reliability, recommend_schedule};
+use relaysim_format::{Bundle, FaultSchedule, RunRequest, RunSummary};
 use relaysim_runner::{AttemptError, Cancellation, Executable, create_replay_request, find_trial_hang_timeout};
+use std::cmp::Reverse;
 use std::num::NonZeroU32;
-use std::time::Duration;
-use trial::TrialRunner;
+use std::time::{Duration, Instant};
+use trial::{SearchContext, TrialRunner};
 
 /// A candidate whose run is shorter than the original gets proportionally more seeds, up to this factor.
 const MAX_SEED_FACTOR: f64 = 4.0;
-/// Up to this number of faults, the path to the failure is not worth a replay, and a schedule can be recommended.
+/// Up to this number of faults, a schedule can be recommended.
 const MAX_FINE_FAULT_COUNT: usize = 8;
 /// Above this number, the lists of candidates for several seeds would be too long.
 const MAX_LISTED_FAULT_COUNT: usize = 64;
+/// With fewer jobs, random weakenings of all faults take longer than steps of one fault.
+const MIN_WIDE_JOB_COUNT: usize = 48;
+/// Weakening ends after a round whose divisors have a product below two to this power.
+const MIN_ROUND_EXPONENT: u32 = 3;
 
 /// The effort that shrinking may take.
 #[derive(Clone, Copy, Debug)]
@@ -43,14 +50,19 @@ pub struct ShrinkOptions {
 /// The smallest failure that was found.
 #[derive(Clone, Debug)]
 pub struct ShrinkResult {
-    /// Its bundle. `spec.schedule` is set, and a second execution has confirmed the hash unless the timeout had passed.
+    /// Its bundle. `spec.schedule` is set.
     pub bundle: Bundle,
     /// The number of trials that have ended.
     pub run_count: u64,
     /// Whether the timeout ended the search.
     pub is_timed_out: bool,
-    /// How it behaves with new seeds.
-    pub reliability: Reliability,
+    /// Whether a second execution has confirmed the hash of `bundle`. Only the timeout prevents that.
+    pub is_confirmed: bool,
+    /// How often its schedule gives the same cause with new seeds.
+    pub failure_rate: FailureRate,
+    /// The same for slightly larger schedules of the search.
+    earlier_rates: Vec<(FaultSchedule, FailureRate)>,
+    context: SearchContext,
 }
 
 /// Shrinks the failure of `original`, and passes each smaller failure to `on_progress` as it is found.
@@ -74,47 +86,41 @@ pub fn shrink_failure(
         let request = create_replay_request(executable, original, &Cancellation::new())?;
         executable.execute(&request, &Cancellation::new())?.check_required_layer(&original.summary)?;
     }
-    let trials = TrialRunner::new(executor, original, cause, hang_timeout, options);
+    let target = TrialTarget::from_bundle(original, hang_timeout);
+    let context = SearchContext { target, cause, start_time: Instant::now(), timeout: options.timeout };
+    let trials = TrialRunner::new(executor, &context);
     let mut smallest = original.clone();
     smallest.spec.schedule = Some(original.summary.schedule.clone());
     on_progress(&smallest)?;
-    let mut shrinker = Shrinker { trials, options, on_progress, smallest, earlier: Vec::new(), rejected: Vec::new() };
-    let mut path_hosts = Vec::new();
-    if shrinker.count_faults() > MAX_FINE_FAULT_COUNT {
-        let source =
-            TraceSource::CancellableReplay(executable.clone(), shrinker.trials.add_deadline(&Cancellation::new()));
-        match explain_failure(&source, original, None, Explanation::DEFAULT_STEP_COUNT, Capture::default(), None) {
-            Err(DebugError::Attempt(AttemptError::Cancelled)) => {}
-            explanation => path_hosts = explanation?.hosts,
-        }
-    }
-    removal::remove_fault_groups(&mut shrinker, &path_hosts)?;
-    shrinker.remove_single_faults()?;
-    let unweakened_index = shrinker.earlier.len();
-    if options.weakens_faults && shrinker.count_faults() <= MAX_LISTED_FAULT_COUNT {
-        for index in 0..shrinker.count_faults() {
-            while shrinker.adopt_first_failure(|summary| candidate::list_weakenings(summary, index))? {}
-        }
+    let mut shrinker =
+        Shrinker { trials, original, options, on_progress, smallest, earlier: Vec::new(), rejected: Vec::new() };
+    removal::remove_fault_groups(&mut shrinker)?;
+    // The last planned round and each round of the wide weakening try these candidates too.
+    if !options.weakens_faults || shrinker.trials.count_jobs().get() < MIN_WIDE_JOB_COUNT {
         shrinker.remove_single_faults()?;
     }
-    let is_timed_out = shrinker.trials.is_timed_out();
-    let reliability = regression::recommend_schedule(&mut shrinker, unweakened_index)?;
-
-    let bundle = shrinker.smallest;
-    if !shrinker.trials.is_timed_out() {
-        let cancellation = shrinker.trials.add_deadline(&Cancellation::new());
-        let request = create_replay_request(executable, &bundle, &cancellation);
-        let request = request.map(|request| RunRequest { spec: bundle.spec.clone(), ..request });
-        match request.and_then(|request| executable.execute(&request, &cancellation)) {
-            Err(AttemptError::Cancelled) => {}
-            execution => verify_execution(&bundle.summary, &execution?)?,
+    let unweakened_index = shrinker.earlier.len();
+    if options.weakens_faults && shrinker.count_faults() <= MAX_LISTED_FAULT_COUNT {
+        match shrinker.trials.count_jobs().get() {
+            job_count @ MIN_WIDE_JOB_COUNT.. => shrinker.weaken_all_faults(job_count.min(planner::MAX_JOB_COUNT))?,
+            _ => shrinker.weaken_each_fault()?,
         }
     }
-    Ok(ShrinkResult { bundle, run_count: shrinker.trials.count_runs(), is_timed_out, reliability })
+    let is_timed_out = shrinker.trials.is_timed_out();
+    shrinker.trials.start_measurements();
+    // The measurements can last until the timeout, so they follow the confirmation.
+    let (mut is_confirmed, hash) = (shrinker.confirm_failure(executable)?, shrinker.smallest.summary.trace_hash);
+    let (failure_rate, earlier_rates) = regression::undo_last_steps(&mut shrinker, unweakened_index)?;
+    if shrinker.smallest.summary.trace_hash != hash {
+        is_confirmed = shrinker.confirm_failure(executable)?;
+    }
+    let (run_count, bundle) = (shrinker.trials.count_runs(), shrinker.smallest);
+    Ok(ShrinkResult { bundle, run_count, is_timed_out, is_confirmed, failure_rate, earlier_rates, context })
 }
 
 struct Shrinker<'a> {
     trials: TrialRunner<'a>,
+    original: &'a Bundle,
     options: ShrinkOptions,
     on_progress: &'a (dyn Fn(&Bundle) -> Result<(), DebugError> + Sync),
     smallest: Bundle,
@@ -136,6 +142,51 @@ impl Shrinker<'_> {
         Ok(())
     }
 
+    fn weaken_each_fault(&mut self) -> Result<(), DebugError> {
+        for index in 0..self.count_faults() {
+            while self.adopt_first_failure(|summary| candidate::list_weakenings(summary, index))? {}
+        }
+        self.remove_single_faults()
+    }
+
+    /// Takes few rounds, each of which tries to remove every fault, and to weaken many at once.
+    fn weaken_all_faults(&mut self, job_count: usize) -> Result<(), DebugError> {
+        let mut rng = fastrand::Rng::with_seed(0);
+        while self.count_faults() > 0 {
+            let Bundle { summary, spec, .. } = &self.smallest;
+            let removals =
+                candidate::list_removals(summary).into_iter().filter(|other| !self.rejected.contains(&other.schedule));
+            let mut attempts = self.list_trials(&Vec::from_iter(removals));
+            attempts.truncate(job_count / 3);
+            let removal_count = attempts.len();
+            let draws = std::iter::repeat_with(|| candidate::draw_weakening(summary, &mut rng)).take(8 * job_count);
+            let mut weakenings =
+                Vec::from_iter(draws.filter(|&(_, exponent)| exponent > 0).take(job_count - removal_count));
+            weakenings.sort_by_key(|&(_, exponent)| Reverse(exponent));
+            attempts.extend(weakenings.iter().enumerate().map(|(index, weakening)| {
+                let repetition_count = weakenings[..index].iter().filter(|&other| other == weakening).count();
+                (weakening.0.clone(), spec.seed.wrapping_add(repetition_count as u64))
+            }));
+            let Some((index, bundle)) = self.trials.find_first_failure(attempts)? else { break };
+            self.adopt_failure(bundle)?;
+            if index.checked_sub(removal_count).is_some_and(|index| weakenings[index].1 < MIN_ROUND_EXPONENT) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Replays the smallest failure. Returns false if the timeout passes first.
+    fn confirm_failure(&self, executable: &Executable) -> Result<bool, DebugError> {
+        let (bundle, cancellation) = (&self.smallest, self.trials.add_deadline(&Cancellation::new()));
+        let request = create_replay_request(executable, bundle, &cancellation);
+        let request = request.map(|request| RunRequest { spec: bundle.spec.clone(), ..request });
+        match request.and_then(|request| executable.execute(&request, &cancellation)) {
+            Err(AttemptError::Cancelled) => Ok(false),
+            execution => verify_execution(&bundle.summary, &execution?).map(|()| true),
+        }
+    }
+
     fn adopt_failure(&mut self, bundle: Bundle) -> Result<(), DebugError> {
         (self.on_progress)(&bundle)?;
         let previous = std::mem::replace(&mut self.smallest, bundle);
@@ -150,7 +201,7 @@ impl Shrinker<'_> {
     ) -> Result<bool, DebugError> {
         let mut candidates = list_candidates(&self.smallest.summary);
         candidates.retain(|candidate| !self.rejected.contains(&candidate.schedule));
-        let Some((_, bundle)) = self.trials.find_first_failure(&self.list_trials(&candidates))? else {
+        let Some((_, bundle)) = self.trials.find_first_failure(self.list_trials(&candidates))? else {
             self.rejected.extend(candidates.into_iter().map(|candidate| candidate.schedule));
             return Ok(false);
         };
@@ -159,8 +210,8 @@ impl Shrinker<'_> {
 
     /// Pairs candidates with seeds, starting at the current one. The order gives each candidate an equal share of the
     /// virtual time that is simulated, so short runs come first.
-    fn list_trials<'b>(&self, candidates: &'b [Candidate]) -> Vec<(&'b Candidate, u64)> {
-        let original_cutoff = get_cutoff(Duration::from_nanos(self.trials.original.summary.end_time_ns));
+    fn list_trials(&self, candidates: &[Candidate]) -> Vec<(Candidate, u64)> {
+        let original_cutoff = get_cutoff(Duration::from_nanos(self.original.summary.end_time_ns));
         let mut trials = Vec::new();
         for candidate in candidates {
             let factor = original_cutoff.div_duration_f64(candidate.cutoff).clamp(1.0, MAX_SEED_FACTOR);
@@ -169,6 +220,6 @@ impl Shrinker<'_> {
         }
         trials.sort_by_key(|(candidate, offset)| candidate.cutoff * (offset + 1));
         let seed = self.smallest.spec.seed;
-        trials.into_iter().map(|(candidate, offset)| (candidate, seed.wrapping_add(offset.into()))).collect()
+        trials.into_iter().map(|(candidate, offset)| (candidate.clone(), seed.wrapping_add(offset.into()))).collect()
     }
 }

@@ -1,208 +1,239 @@
-//! Chooses the subsets of a schedule that are expected to shrink it most per simulated second.
+//! Chooses the trials of one round, so that its best failure is expected to be as small and short as possible.
 //!
-//! A hypothesis names the necessary faults, and how often they reproduce the failure. The planner draws hypotheses
-//! from the rankings, and each trial without the failure lowers the weights of those that predicted it.
+//! Trials are added greedily, by what they add to the expected best gain per unit of cost. A failure of a trial that
+//! has ended would have stopped the round, so later trials count only on its pass. Concurrent ones also count on
+//! beating it. So one job gets safe steps in sequence, and hundreds get bold and safe ones together.
 
-use super::ranking::FaultOrders;
-use fixedbitset::FixedBitSet;
+use super::inference::{Hypothesis, Observation, Selection, Variation, draw_hypotheses};
+use super::ranking::FaultGroups;
+use super::subsets::{create_set, list_subsets};
 use itertools::Itertools;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 
 const HYPOTHESIS_COUNT: usize = 1024;
-/// The probabilities with which the necessary faults can fail at their own times and with their own seed.
-const REPRODUCTION_RATES: [f64; 4] = [0.9, 0.9, 0.4, 0.1];
-/// The factors by which other times or another seed can lower that probability.
-const VARIATION_FACTORS: [f64; 4] = [1.0, 0.7, 0.2, 0.05];
-/// The start time of the first fault is divided by one of these, and the other faults move with it.
-pub(super) const START_TIME_DIVISORS: [u32; 3] = [32, 4, 1];
-/// The values of [`Hypothesis::max_divisor`]. A failure at a fixed time, such as a final check, has 1.
-const MAX_DIVISORS: [u32; 8] = [32, 32, 32, 32, 32, 4, 1, 1];
-/// A batch ends once one of its trials fails with this probability, because further concurrent runs are then wasted.
-const BATCH_FAILURE_PROBABILITY: f64 = 0.4;
-
-/// A subset of a schedule, and where its faults start.
-#[derive(Clone, Debug, PartialEq)]
-pub(super) struct Selection {
-    pub faults: FixedBitSet,
-    pub start_time_divisor: u32,
-}
-
-struct Hypothesis {
-    necessary_faults: Vec<usize>,
-    reproduction_rate: f64,
-    variation_factor: f64,
-    /// The largest divisor of the start time with which the failure moves along.
-    max_divisor: u32,
-    weight: f64,
-}
-
-impl Hypothesis {
-    fn draw(orders: &FaultOrders, settings: PlanSettings, rng: &mut fastrand::Rng) -> Self {
-        let mut necessary_faults = Vec::new();
-        // The last fault can be necessary only for the timing of this one run.
-        necessary_faults.extend(orders.by_start.last().filter(|_| settings.is_last_necessary && rng.f64() < 0.85));
-        if necessary_faults.is_empty() || rng.f64() < 0.8 {
-            for _ in 0..(settings.chunk_count as f64 / 2.0).powf(rng.f64().powi(2)) as usize {
-                let ranking = &orders.rankings[rng.usize(..orders.rankings.len())];
-                let rank = (ranking.len() as f64 + 1.0).powf(rng.f64()) as usize;
-                necessary_faults.push(ranking[(rank - usize::from(!settings.is_last_necessary)) % ranking.len()]);
-            }
-        }
-        Self {
-            necessary_faults,
-            reproduction_rate: REPRODUCTION_RATES[rng.usize(..REPRODUCTION_RATES.len())],
-            variation_factor: VARIATION_FACTORS[rng.usize(..VARIATION_FACTORS.len())],
-            max_divisor: MAX_DIVISORS[rng.usize(..MAX_DIVISORS.len())],
-            weight: 1.0,
-        }
-    }
-
-    fn is_satisfied(&self, selection: &Selection) -> bool {
-        selection.start_time_divisor <= self.max_divisor
-            && self.necessary_faults.iter().all(|&index| selection.faults.contains(index))
-    }
-
-    /// Returns the probability that a `selection` that satisfies the hypothesis fails after `attempt_count` attempts.
-    fn get_failure_rate(&self, selection: &Selection, attempt_count: u32) -> f64 {
-        let is_varied = attempt_count > 0 || selection.start_time_divisor > 1;
-        self.reproduction_rate * if is_varied { self.variation_factor } else { 1.0 }
-    }
-}
+/// Gains are divided into this many levels of [`LEVEL_GAIN`].
+const LEVEL_COUNT: usize = 16;
+const LEVEL_GAIN: f64 = 0.6;
+/// Until this time, in runs of the smallest failure, any trial can start. Later ones must not lengthen the round.
+const START_PERIOD: f64 = 0.3;
+/// More jobs than this gain too little for the time that their planning takes.
+pub(super) const MAX_JOB_COUNT: usize = 1024;
+const MAX_TRIALS_PER_JOB: usize = 8;
 
 #[derive(Clone, Copy)]
 pub(super) struct PlanSettings {
-    pub is_last_necessary: bool,
+    pub job_count: usize,
     /// The largest number of chunks into which the faults are divided, to remove one.
     pub chunk_count: usize,
-    /// The total cost after which no trial is planned.
-    pub max_cost: f64,
+    /// Whether to search for the last necessary fault too.
+    pub includes_prefixes: bool,
+}
+
+pub(super) struct PlannedTrial {
+    pub selection: Selection,
+    /// The number of earlier trials of `selection`.
+    pub attempt_index: u32,
+    /// In runs of the smallest failure.
+    pub cost: f64,
 }
 
 struct Alternative {
-    selection: Selection,
-    /// The indices of the hypotheses that `selection` satisfies.
+    trial: PlannedTrial,
+    /// The index of each hypothesis that the trial satisfies.
     hypotheses: Vec<usize>,
-    cost: f64,
-    /// The logarithm of the factor by which a failure would reduce the fault count times the cost.
+    /// The logarithm of the factor by which a failure would reduce the fault count times the cost, in levels.
     gain: f64,
-    attempt_count: u32,
 }
 
-pub(super) struct Planner {
-    hypotheses: Vec<Hypothesis>,
-    alternatives: Vec<Alternative>,
-    remaining_cost: f64,
+/// What the planned trials leave to gain, under each hypothesis.
+struct Prospects<'a> {
+    hypotheses: &'a [Hypothesis],
+    /// By hypothesis and level: the sum, over the lower levels, of the probability that no trial reaches that level.
+    sums: Vec<[f64; LEVEL_COUNT + 1]>,
 }
 
-impl Planner {
-    /// `history` has the selections of earlier trials that lacked the failure. `get_cost` returns the cost of a trial
-    /// in runs of the whole schedule, or `None` if it is redundant. `orders` must have a fault.
-    pub(super) fn new(
-        orders: &FaultOrders,
-        settings: PlanSettings,
-        history: &[Selection],
-        get_cost: impl Fn(&Selection) -> Option<f64>,
-    ) -> Self {
-        let mut rng = fastrand::Rng::with_seed(history.len() as u64);
-        let mut hypotheses =
-            Vec::from_iter((0..HYPOTHESIS_COUNT).map(|_| Hypothesis::draw(orders, settings, &mut rng)));
-        for hypothesis in &mut hypotheses {
-            let selections = history.iter().filter(|selection| hypothesis.is_satisfied(selection));
-            hypothesis.weight = selections.map(|selection| 1.0 - hypothesis.get_failure_rate(selection, 0)).product();
-        }
-        let selections = list_subsets(orders, settings.chunk_count).cartesian_product(START_TIME_DIVISORS);
-        let alternatives = Vec::from_iter(selections.filter_map(|(faults, start_time_divisor)| {
-            let fault_share = faults.count_ones(..) as f64 / orders.by_start.len() as f64;
-            let selection = Selection { faults, start_time_divisor };
-            let cost = get_cost(&selection).filter(|&cost| fault_share < 1.0 || cost < 0.5)?;
-            Some(Alternative {
-                hypotheses: hypotheses.iter().positions(|hypothesis| hypothesis.is_satisfied(&selection)).collect(),
-                cost,
-                gain: -(fault_share * cost).ln(),
-                attempt_count: history.iter().filter(|&other| *other == selection).count() as u32,
-                selection,
-            })
-        }));
-        Self { hypotheses, alternatives, remaining_cost: settings.max_cost }
+impl Prospects<'_> {
+    fn compute_score(&self, Alternative { trial, hypotheses, gain }: &Alternative) -> f64 {
+        let (level, fraction) = (*gain as usize, gain.fract());
+        let gains = hypotheses.iter().map(|&index| {
+            let (sums, rate) = (&self.sums[index], self.hypotheses[index].rates[trial.selection.variation as usize]);
+            rate * (sums[level] + fraction * (sums[level + 1] - sums[level]))
+        });
+        gains.sum::<f64>() / trial.cost
     }
 
-    /// Returns the next trials, on the assumption that no earlier one had the failure. Each comes with the number of
-    /// earlier attempts of its selection. The batch is empty once the cost limit is reached.
-    pub(super) fn plan_batch(&mut self) -> Vec<(Selection, u32)> {
-        let (mut batch, min_weight) = (Vec::new(), self.sum_weights() * (1.0 - BATCH_FAILURE_PROBABILITY));
-        while self.remaining_cost > 0.0 && self.sum_weights() > min_weight {
-            let scores = self.alternatives.iter().map(|alternative| self.compute_score(alternative));
-            let Some(index) = scores.position_max_by(f64::total_cmp) else { break };
-            let Alternative { selection, hypotheses, cost, attempt_count, .. } = &mut self.alternatives[index];
-            for &index in &*hypotheses {
-                let hypothesis = &mut self.hypotheses[index];
-                hypothesis.weight *= 1.0 - hypothesis.get_failure_rate(selection, *attempt_count);
+    /// Accounts for a trial of `alternative` with `variation`, at the levels for which `is_affected` holds.
+    fn add_trial(&mut self, alternative: &Alternative, variation: Variation, is_affected: impl Fn(usize) -> bool) {
+        for &index in &alternative.hypotheses {
+            let (rate, old_sums) = (self.hypotheses[index].rates[variation as usize], self.sums[index]);
+            for level in 0..LEVEL_COUNT {
+                let factor = if is_affected(level) { 1.0 - rate } else { 1.0 };
+                self.sums[index][level + 1] =
+                    self.sums[index][level] + factor * (old_sums[level + 1] - old_sums[level]);
             }
-            batch.push((selection.clone(), *attempt_count));
-            *attempt_count += 1;
-            self.remaining_cost -= *cost;
         }
-        batch
-    }
-
-    fn compute_score(&self, Alternative { selection, hypotheses, cost, gain, attempt_count }: &Alternative) -> f64 {
-        let hypotheses = hypotheses.iter().map(|&index| &self.hypotheses[index]);
-        let weights =
-            hypotheses.map(|hypothesis| hypothesis.weight * hypothesis.get_failure_rate(selection, *attempt_count));
-        weights.sum::<f64>() * gain / cost
-    }
-
-    fn sum_weights(&self) -> f64 {
-        self.hypotheses.iter().map(|hypothesis| hypothesis.weight).sum()
     }
 }
 
-/// Lists the first faults of each ranking, and the complements of chunks as in delta debugging.
-fn list_subsets(orders: &FaultOrders, max_chunk_count: usize) -> impl Iterator<Item = FixedBitSet> {
-    let weighted_faults = orders.by_start.iter().zip(orders.compute_weights());
-    let by_weight = weighted_faults.sorted_by(|first, second| second.1.total_cmp(&first.1)).map(|(&index, _)| index);
-    let heads = orders.rankings.iter().cloned().chain([by_weight.collect()]).flat_map(|ranking| {
-        let lengths = itertools::iterate(1, |length| length * 2).take_while(|&length| length < ranking.len());
-        Vec::from_iter(lengths.chain([ranking.len()]).map(|length| orders.create_set(&ranking[..length])))
-    });
-    let divisions = [&orders.by_start, &orders.by_host].into_iter().cartesian_product([8, 4, 2, 1]);
-    let complements = divisions.flat_map(move |(order, divisor)| {
-        let all_faults = orders.create_set(order);
-        order.chunks(order.len().div_ceil(max_chunk_count / divisor)).map(move |chunk| {
-            let mut faults = all_faults.clone();
-            chunk.iter().for_each(|&index| faults.remove(index));
-            faults
-        })
-    });
-    heads.chain(complements).filter(|faults| !faults.is_clear()).unique()
+/// Returns the trials of the next round, in the order in which they should start. `get_cost` returns the cost of a
+/// selection, or `None` if another variation gives the same times. `groups` must have a fault.
+pub(super) fn plan_round(
+    groups: &FaultGroups,
+    history: &[Observation],
+    settings @ PlanSettings { job_count, .. }: PlanSettings,
+    get_cost: impl Fn(&Selection) -> Option<f64>,
+) -> Vec<PlannedTrial> {
+    let mut rng = fastrand::Rng::with_seed(history.len() as u64);
+    let draw_count = 4 * HYPOTHESIS_COUNT + 64 * history.len().min(1024);
+    let hypotheses = draw_hypotheses(groups, history, [2 * HYPOTHESIS_COUNT, draw_count], &mut rng);
+    // A subset would seem too likely to the hypotheses from which it was built.
+    let (hypotheses, other_hypotheses) = hypotheses.split_at(HYPOTHESIS_COUNT);
+    let subsets = list_subsets(groups, other_hypotheses, [64 + 3 * job_count, settings.chunk_count], &mut rng);
+    let attempt_counts = history.iter().map(|observation| &observation.selection).counts();
+    let mut alternatives = Vec::new();
+    for faults in subsets {
+        let is_satisfied = |hypothesis: &Hypothesis| hypothesis.faults.iter().all(|&fault| faults.contains(fault));
+        let satisfied_hypotheses = Vec::from_iter(hypotheses.iter().positions(is_satisfied));
+        let fault_share = faults.count_ones(..) as f64 / groups.fault_count as f64;
+        let is_prefix = faults.maximum() == Some(faults.count_ones(..) - 1);
+        let exact_variation = if is_prefix { Variation::Prefix } else { Variation::None };
+        for variation in [Variation::Earliest, Variation::Earlier, exact_variation, Variation::Seed] {
+            let selection = Selection { faults: faults.clone(), variation };
+            let Some(cost) = get_cost(&selection).filter(|&cost| fault_share < 1.0 || cost < 0.5) else { continue };
+            let attempt_index = attempt_counts.get(&selection).map_or(0, |&count| count as u32);
+            let gain = (-(fault_share * cost).ln() / LEVEL_GAIN).clamp(0.0, LEVEL_COUNT as f64 - 0.01);
+            let trial = PlannedTrial { selection, attempt_index, cost };
+            alternatives.push(Alternative { trial, hypotheses: satisfied_hypotheses.clone(), gain });
+        }
+    }
+    let mut trials = Vec::new();
+    if settings.includes_prefixes {
+        trials = list_prefixes(groups.fault_count, history, hypotheses, job_count);
+    }
+    add_best_trials(&mut trials, alternatives, hypotheses, job_count);
+    trials
+}
+
+/// Returns prefixes that divide the possible last faults into equally likely parts. Their results tell much, although a
+/// failure of one removes little.
+fn list_prefixes(
+    fault_count: usize,
+    history: &[Observation],
+    hypotheses: &[Hypothesis],
+    job_count: usize,
+) -> Vec<PlannedTrial> {
+    let passes = history.iter().filter(|other| !other.has_failure && other.selection.variation == Variation::Prefix);
+    let lengths = passes.map(|pass| pass.selection.faults.count_ones(..) + 1).max().unwrap_or(1)..fault_count;
+    // Equal parts of the lengths bound the number of rounds if the hypotheses are wrong.
+    let even_lengths = (0..HYPOTHESIS_COUNT).map(|index| lengths.start + index * lengths.len() / HYPOTHESIS_COUNT);
+    let likely_lengths = hypotheses.iter().filter_map(|hypothesis| hypothesis.faults.iter().copied().max());
+    let samples = Vec::from_iter(even_lengths.chain(likely_lengths).filter(|length| lengths.contains(length)).sorted());
+    let part_count = 1 + (job_count / 5).max(2);
+    let lengths = (1..part_count).filter_map(|index| samples.get(index * samples.len() / part_count)).dedup();
+    Vec::from_iter(lengths.map(|&length| {
+        let faults = create_set(fault_count, &Vec::from_iter(0..length));
+        PlannedTrial { selection: Selection { faults, variation: Variation::Prefix }, attempt_index: 0, cost: 1.0 }
+    }))
+}
+
+/// Extends `trials` until the round is full.
+fn add_best_trials(
+    trials: &mut Vec<PlannedTrial>,
+    mut alternatives: Vec<Alternative>,
+    hypotheses: &[Hypothesis],
+    job_count: usize,
+) {
+    let mut prospects =
+        Prospects { hypotheses, sums: vec![std::array::from_fn(|level| level as f64); hypotheses.len()] };
+    // The bits of numbers that are not negative have the order of the numbers.
+    let first_times = trials.iter().map(|trial| trial.cost).chain(std::iter::repeat(0.0)).take(job_count);
+    let mut jobs = BinaryHeap::from_iter(first_times.map(|time| Reverse((time.to_bits(), None::<usize>))));
+    let mut round_end_time = trials.iter().map(|trial| trial.cost).fold(0.0, f64::max);
+    let mut scores = BinaryHeap::from_iter((0..alternatives.len()).map(|index| (f64::MAX.to_bits(), Reverse(index))));
+    while trials.len() < MAX_TRIALS_PER_JOB * job_count
+        && let Some(Reverse((time, ended_index))) = jobs.pop()
+    {
+        if let Some(ended @ Alternative { trial, gain, .. }) = ended_index.map(|index| &alternatives[index]) {
+            prospects.add_trial(ended, trial.selection.variation, |level| level > *gain as usize);
+        }
+        let time = f64::from_bits(time);
+        let max_cost = if time < START_PERIOD { f64::MAX } else { round_end_time - time };
+        // A score only falls, so one that still leads after its update is the highest.
+        let index = loop {
+            let Some((_, Reverse(index))) = scores.pop() else { return };
+            let PlannedTrial { selection, attempt_index, cost } = &alternatives[index].trial;
+            let is_repetition = *attempt_index > 0 && selection.variation.is_exact();
+            if *cost <= max_cost && !is_repetition {
+                let entry = (prospects.compute_score(&alternatives[index]).abs().to_bits(), Reverse(index));
+                let is_highest = scores.peek().is_none_or(|other| *other <= entry);
+                scores.push(entry);
+                if is_highest {
+                    break index;
+                }
+            }
+        };
+        let alternative = &mut alternatives[index];
+        prospects
+            .add_trial(alternative, alternative.trial.selection.variation, |level| level <= alternative.gain as usize);
+        let PlannedTrial { selection, attempt_index, cost } = &mut alternative.trial;
+        trials.push(PlannedTrial { selection: selection.clone(), attempt_index: *attempt_index, cost: *cost });
+        *attempt_index += 1;
+        round_end_time = round_end_time.max(time + *cost);
+        jobs.push(Reverse(((time + *cost).to_bits(), Some(index))));
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use relaysim_format::{Fault, RunSummary, ScheduledFault};
+    use std::time::Duration;
 
-    /// Plans trials of 1,000 faults, of which the last is necessary, and returns the cost until `has_failure` holds.
-    fn compute_search_cost(has_failure: impl Fn(&Selection) -> bool) -> Option<f64> {
-        let by_start = Vec::from_iter(0..1000);
-        let rankings = [50, 1].map(|step| Vec::from_iter((0..1000).rev().step_by(step))).into();
-        let orders = FaultOrders { schedule_length: 1000, by_host: by_start.clone(), by_start, rankings };
-        let settings = PlanSettings { is_last_necessary: true, chunk_count: 16, max_cost: 10.0 };
-        let get_cost = |selection: &Selection| 1.0 / f64::from(selection.start_time_divisor.min(10));
-        let mut planner = Planner::new(&orders, settings, &[], |selection| Some(get_cost(selection)));
-        let trials = std::iter::repeat_with(|| planner.plan_batch()).take_while(|batch| !batch.is_empty()).flatten();
-        let mut total_cost = 0.0;
-        trials
-            .inspect(|(selection, _)| total_cost += get_cost(selection))
-            .find(|(selection, _)| has_failure(selection))?;
-        Some(total_cost)
+    /// Returns the number of rounds until a failure has at most twice the `necessary_faults`, out of 1,000. That failure
+    /// needs its own times, and its faults have nothing in common.
+    fn count_rounds(job_count: usize, necessary_faults: &[u64]) -> usize {
+        let mut summary = RunSummary { end_time_ns: 1_000_000_000_000, ..RunSummary::from_usage_error(String::new()) };
+        let create_fault = |seconds| {
+            let fault = Fault::isolate("host", Duration::from_millis(1));
+            ScheduledFault { at: Duration::from_secs(seconds), fault, trigger: None }
+        };
+        let (mut faults, mut history) = (Vec::from_iter(0..1000), Vec::new());
+        for round_count in 0..100 {
+            if faults.len() <= 2 * necessary_faults.len() {
+                return round_count;
+            }
+            summary.schedule.faults = faults.iter().copied().map(create_fault).collect();
+            let settings = PlanSettings { job_count, chunk_count: 16, includes_prefixes: job_count > 1 };
+            let get_cost = |selection: &Selection| (selection.variation.is_exact()).then_some(1.0);
+            let old_length = history.len();
+            for PlannedTrial { selection, .. } in
+                plan_round(&FaultGroups::from_summary(&summary), &history, settings, get_cost)
+            {
+                let kept_count =
+                    selection.faults.ones().filter(|&index| necessary_faults.contains(&faults[index])).count();
+                history.push(Observation { selection, has_failure: kept_count == necessary_faults.len() });
+            }
+            let failures = history[old_length..].iter().filter(|other| other.has_failure);
+            if let Some(positions) =
+                failures.map(|other| other.selection.faults.ones().collect_vec()).min_by_key(Vec::len)
+            {
+                faults = positions.iter().map(|&position| faults[position]).collect();
+                history.iter_mut().for_each(|other| other.selection.keep_positions(&positions));
+            }
+        }
+        usize::MAX
     }
 
     #[test]
-    fn short_trials_come_first_and_do_not_starve_the_others() {
-        let has_faults = |selection: &Selection| [899, 999].iter().all(|&index| selection.faults.contains(index));
-        assert!(compute_search_cost(has_faults).is_some_and(|cost| cost < 1.0));
-        let fixed_time_cost =
-            compute_search_cost(|selection| has_faults(selection) && selection.start_time_divisor == 1);
-        assert!(fixed_time_cost.is_some_and(|cost| cost < 5.0), "{fixed_time_cost:?}");
-        assert_eq!(compute_search_cost(|_| false), None);
+    fn more_jobs_need_fewer_rounds() {
+        let round_counts = [1, 8, 200].map(|job_count| count_rounds(job_count, &[700, 960]));
+        assert!(round_counts[0] <= 60 && round_counts[1] <= 12 && round_counts[2] <= 3, "{round_counts:?}");
+    }
+
+    #[test]
+    fn failure_with_many_scattered_faults_shrinks_too() {
+        let round_count = count_rounds(200, &[20, 150, 290, 400, 530, 660, 810, 930]);
+        assert!(round_count <= 16, "{round_count}");
     }
 }

@@ -1,8 +1,9 @@
 //! Chooses a schedule that fails at least half as often as the original on new seeds.
 
-use super::{MAX_FINE_FAULT_COUNT, Shrinker};
-use crate::DebugError;
-use relaysim_format::{Fault, FaultSchedule, FaultType};
+use super::trial::TrialRunner;
+use super::{MAX_FINE_FAULT_COUNT, ShrinkResult, Shrinker};
+use crate::{DebugError, TrialExecutor};
+use relaysim_format::{Bundle, Fault, FaultSchedule, FaultType};
 
 /// How often a schedule gave the original cause.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,9 +35,7 @@ impl FailureRate {
 /// What the seeds that the search has not used say about its result.
 #[derive(Clone, Debug)]
 pub struct Reliability {
-    /// How often the smallest schedule gives the same cause.
-    pub failure_rate: FailureRate,
-    /// The same for the original schedule, unless no rate of it could change the recommendation.
+    /// How often the original schedule gives the same cause, unless no rate of it could change the recommendation.
     pub original_failure_rate: Option<FailureRate>,
     /// Absent if too few new seeds failed with any schedule.
     pub recommendation: Option<Recommendation>,
@@ -51,79 +50,84 @@ pub enum Recommendation {
     Larger(FaultSchedule, FailureRate),
 }
 
-/// Can replace the smallest failure by one of `shrinker.earlier`, of which the last unweakened one has `unweakened_index`.
-pub(super) fn recommend_schedule(
-    shrinker: &mut Shrinker<'_>,
-    unweakened_index: usize,
-) -> Result<Reliability, DebugError> {
-    shrinker.trials.start_measurements();
-    let (summary, original) = (&shrinker.smallest.summary, &shrinker.trials.original.summary);
-    let mut failure_rate = shrinker.trials.measure_failure_rate(&summary.schedule, summary)?;
-    let mut original_failure_rate = None;
-    if !failure_rate.is_reliable(FailureRate::default()) {
-        let original_rate = shrinker.trials.measure_failure_rate(&original.schedule, original)?;
-        failure_rate = undo_last_steps(shrinker, unweakened_index, failure_rate, original_rate)?;
-        original_failure_rate = Some(original_rate);
-    }
-    let recommendation = match original_failure_rate {
-        Some(original_rate) if !failure_rate.is_reliable(original_rate) => {
-            find_larger_schedule(shrinker, original_rate)?
-        }
-        _ => Some(Recommendation::Smallest),
-    };
-    Ok(Reliability { failure_rate, original_failure_rate, recommendation })
-}
+/// The rate of the smallest schedule, and the other measured schedules with theirs, smallest first.
+type Rates = (FailureRate, Vec<(FaultSchedule, FailureRate)>);
 
-/// The last steps can fit a schedule to one seed. This undoes them where that makes it reliable or doubles its `rate`,
-/// and at most doubles the faults. Returns the new rate.
-fn undo_last_steps(
-    shrinker: &mut Shrinker<'_>,
-    unweakened_index: usize,
-    mut rate: FailureRate,
-    original_rate: FailureRate,
-) -> Result<FailureRate, DebugError> {
+/// The last steps can fit a schedule to one seed. This undoes them where that makes most seeds fail or doubles the rate,
+/// and at most doubles the faults. The last unweakened failure of `shrinker.earlier` has `unweakened_index`.
+pub(super) fn undo_last_steps(shrinker: &mut Shrinker<'_>, unweakened_index: usize) -> Result<Rates, DebugError> {
     let max_fault_count = (2 * shrinker.count_faults()).clamp(4, MAX_FINE_FAULT_COUNT).max(shrinker.count_faults());
-    let earlier = std::mem::take(&mut shrinker.earlier).into_iter().take(unweakened_index + 1).rev();
-    for bundle in earlier.take_while(|bundle| bundle.summary.schedule.faults.len() <= max_fault_count) {
-        if rate.is_reliable(original_rate) {
+    let earlier = shrinker.earlier.iter().take(unweakened_index + 1).rev();
+    let earlier = earlier.take_while(|bundle| bundle.summary.schedule.faults.len() <= max_fault_count);
+    let bundles = Vec::from_iter([&shrinker.smallest].into_iter().chain(earlier));
+    let (mut rates, mut best_index) = (Vec::new(), 0);
+    for rate in
+        shrinker.trials.measure_failure_rates(bundles.iter().map(|bundle| (&bundle.summary.schedule, &bundle.summary)))
+    {
+        let rate: FailureRate = rate?;
+        rates.push(rate);
+        let is_doubled = rate.to_fraction() > 2.0 * rates[best_index].to_fraction() && rate.failure_count > 2;
+        if is_doubled || rate.is_reliable(FailureRate::default()) {
+            best_index = rates.len() - 1;
+        }
+        if rate.is_reliable(FailureRate::default()) {
             break;
         }
-        let earlier_rate = shrinker.trials.measure_failure_rate(&bundle.summary.schedule, &bundle.summary)?;
-        let is_doubled = earlier_rate.to_fraction() > 2.0 * rate.to_fraction() && earlier_rate.failure_count > 2;
-        if is_doubled || earlier_rate.is_reliable(original_rate) {
-            rate = earlier_rate;
-            shrinker.adopt_failure(bundle)?;
-        }
     }
-    Ok(rate)
+    let others = bundles.iter().zip(&rates).skip(best_index + 1);
+    let others = others.map(|(bundle, &rate)| (bundle.summary.schedule.clone(), rate)).collect();
+    if best_index > 0 {
+        shrinker.adopt_failure(bundles[best_index].clone())?;
+    }
+    Ok((rates[best_index], others))
 }
 
-/// The original can have many chances to fail, and the smallest schedule has one. This tries the original's faults that
+/// Chooses the schedule for a regression test. That can need runs as long as the test, so callers can do other work
+/// meanwhile. It ends within the timeout of the search that gave `result`.
+pub fn recommend_schedule(
+    executor: &dyn TrialExecutor,
+    original: &Bundle,
+    result: &ShrinkResult,
+) -> Result<Reliability, DebugError> {
+    if result.failure_rate.is_reliable(FailureRate::default()) {
+        return Ok(Reliability { original_failure_rate: None, recommendation: Some(Recommendation::Smallest) });
+    }
+    let mut trials = TrialRunner::new(executor, &result.context);
+    trials.start_measurements();
+    let original = &original.summary;
+    let similar_schedules = list_similar_schedules(&original.schedule, &result.bundle.summary.schedule);
+    let schedules = [&original.schedule].into_iter().chain(&similar_schedules);
+    let mut rates = trials.measure_failure_rates(schedules.map(|schedule| (schedule, original)));
+    let original_rate = rates.next().expect("each schedule has a rate")?;
+    let recommendation = if result.failure_rate.is_reliable(original_rate) {
+        Some(Recommendation::Smallest)
+    } else {
+        let similar_rates = similar_schedules.iter().zip(rates).map(|(schedule, rate)| Ok((schedule.clone(), rate?)));
+        let mut candidates = result.earlier_rates.iter().cloned().map(Ok::<_, DebugError>).chain(similar_rates);
+        let larger = candidates.find(|result| !result.as_ref().is_ok_and(|(_, rate)| !rate.is_reliable(original_rate)));
+        let whole = (original_rate.failure_count > 0).then(|| (original.schedule.clone(), original_rate));
+        larger.transpose()?.or(whole).map(|(schedule, rate)| Recommendation::Larger(schedule, rate))
+    };
+    Ok(Reliability { original_failure_rate: Some(original_rate), recommendation })
+}
+
+/// The original can have many chances to fail, and the smallest schedule has one. This lists the original's faults that
 /// resemble the necessary ones. Unlike repetitions of those, they cannot exceed what the test tolerates.
-fn find_larger_schedule(
-    shrinker: &Shrinker<'_>,
-    original_rate: FailureRate,
-) -> Result<Option<Recommendation>, DebugError> {
-    let (original, necessary_faults) = (&shrinker.trials.original.summary, &shrinker.smallest.summary.schedule.faults);
-    let mut previous_count = necessary_faults.len();
-    for requires_same_host in [true, false] {
+fn list_similar_schedules(original: &FaultSchedule, smallest: &FaultSchedule) -> Vec<FaultSchedule> {
+    let mut schedules = Vec::from([true, false].map(|requires_same_host| {
         let is_similar = |fault: &Fault, necessary: &Fault| {
             FaultType::from(&fault.kind) == FaultType::from(&necessary.kind)
                 && (!requires_same_host || fault.host == necessary.host)
         };
-        let mut schedule = original.schedule.clone();
+        let mut schedule = original.clone();
         schedule
             .faults
-            .retain(|other| necessary_faults.iter().any(|necessary| is_similar(&other.fault, &necessary.fault)));
-        if schedule.faults.len() > previous_count && schedule != original.schedule {
-            previous_count = schedule.faults.len();
-            let rate = shrinker.trials.measure_failure_rate(&schedule, original)?;
-            if rate.is_reliable(original_rate) {
-                return Ok(Some(Recommendation::Larger(schedule, rate)));
-            }
-        }
-    }
-    Ok((original_rate.failure_count > 0).then(|| Recommendation::Larger(original.schedule.clone(), original_rate)))
+            .retain(|other| smallest.faults.iter().any(|necessary| is_similar(&other.fault, &necessary.fault)));
+        schedule
+    }));
+    schedules.dedup();
+    schedules.retain(|schedule| schedule.faults.len() > smallest.faults.len() && schedule != original);
+    schedules
 }
 
 #[cfg(test)]

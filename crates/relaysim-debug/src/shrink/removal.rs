@@ -1,130 +1,121 @@
-//! Removes most faults of a schedule in few runs. journal/shrinking.md has the design.
+//! Removes most faults of a schedule in few rounds of trials. journal/wide-search.md has the design.
 
 use super::Shrinker;
 use super::candidate::{self, Candidate};
-use super::planner::{PlanSettings, Planner, Selection};
-use super::ranking::{FaultOrders, list_started_faults};
-use crate::DebugError;
-use crate::cutoff::get_cutoff;
+use super::inference::{Observation, Selection, Variation};
+use super::planner::{MAX_JOB_COUNT, PlanSettings, PlannedTrial, plan_round};
+use super::ranking::{FaultGroups, list_started_faults};
+use super::trial::count_stragglers;
+use crate::cutoff::{estimate_cost, estimate_end_times, get_cutoff};
+use crate::{BundleLoader, DebugError};
 use fixedbitset::FixedBitSet;
 use itertools::Itertools;
-use relaysim_format::{Bundle, HostId};
+use relaysim_format::{Bundle, Outcome};
+use std::num::NonZeroUsize;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
-/// The cost in runs that the planner can spend before the last necessary fault is known, and after that.
-const MAX_COSTS: [f64; 2] = [2.0, 40.0];
-/// The range of [`PlanSettings::chunk_count`]. It grows whenever the planner finds nothing.
+/// The cost in runs that can be spent without progress before prefixes are tried.
+const PREFIX_COST: f64 = 2.0;
+/// The range of [`PlanSettings::chunk_count`]. It grows after each [`STAGE_COST`] without progress.
 const CHUNK_COUNTS: [usize; 4] = [16, 64, 256, 1024];
+/// In runs. A stage also has at least half a run per job.
+const STAGE_COST: f64 = 40.0;
+/// After a failure, a round awaits the running trials that end within this fraction of that one's cost.
+const GRACE_FRACTION: f64 = 0.25;
 
 /// Shrinks the failure of `shrinker` until it has two started faults, or no planned trial reproduces it.
-pub(super) fn remove_fault_groups(shrinker: &mut Shrinker<'_>, path_hosts: &[HostId]) -> Result<(), DebugError> {
-    let mut search = Search { shrinker, history: Vec::new(), is_last_necessary: false };
-    let mut chunk_counts = CHUNK_COUNTS.into_iter().peekable();
-    while let Some(&chunk_count) = chunk_counts.peek() {
-        let orders = FaultOrders::new(&search.shrinker.smallest.summary, path_hosts, search.is_last_necessary);
-        if orders.by_start.len() <= 2 || search.shrinker.trials.is_timed_out() {
+pub(super) fn remove_fault_groups(shrinker: &mut Shrinker<'_>) -> Result<(), DebugError> {
+    // Its faults are positions among the started ones of the smallest failure.
+    let mut history = Vec::new();
+    let (mut stage_index, mut stage_cost) = (0, 0.0);
+    while let Some(&chunk_count) = CHUNK_COUNTS.get(stage_index) {
+        let summary = &shrinker.smallest.summary;
+        let (indices, groups) = (list_started_faults(summary), FaultGroups::from_summary(summary));
+        if indices.len() <= 2 || shrinker.trials.is_timed_out() {
             break;
         }
-        if search.adopt_planned_subset(&orders, chunk_count)? {
-            continue;
-        }
-        if !search.is_last_necessary {
-            search.adopt_shortest_prefix(&orders)?;
-        } else if chunk_counts.next() >= Some(orders.by_start.len()) {
-            break;
+        let job_count = shrinker.trials.count_jobs().min(NonZeroUsize::new(MAX_JOB_COUNT).expect("it is positive"));
+        let includes_prefixes = stage_index > 0 || stage_cost + (job_count.get() - 1) as f64 >= PREFIX_COST;
+        let settings = PlanSettings { job_count: job_count.get(), chunk_count, includes_prefixes };
+        let get_cost = |selection: &Selection| candidate::estimate_relative_cost(summary, &indices, selection);
+        let trials = plan_round(&groups, &history, settings, get_cost);
+
+        let old_length = history.len();
+        let best = run_round(shrinker, &indices, &trials, job_count, &mut history)?;
+        stage_cost += history[old_length..].iter().filter_map(|other| get_cost(&other.selection)).sum::<f64>();
+        if let Some((selection, bundle)) = best {
+            rebase_history(&mut history, selection, &indices, &bundle);
+            stage_cost = if selection.variation == Variation::Prefix { stage_cost } else { 0.0 };
+            shrinker.adopt_failure(bundle)?;
+        } else if trials.is_empty() || stage_cost >= STAGE_COST.max(job_count.get() as f64 / 2.0) {
+            if chunk_count >= indices.len() {
+                break;
+            }
+            (stage_index, stage_cost) = (stage_index + 1, 0.0);
         }
     }
     Ok(())
 }
 
-struct Search<'a, 'b> {
-    shrinker: &'a mut Shrinker<'b>,
-    /// The planned trials that lacked the failure, restricted to the faults of the smallest schedule.
-    history: Vec<Selection>,
-    /// Whether the failure is known to need the fault that started last.
-    is_last_necessary: bool,
+/// Returns the best failure of `trials`, and adds their results to `history`. `indices` has the started faults.
+fn run_round<'a>(
+    shrinker: &Shrinker<'_>,
+    indices: &[usize],
+    trials: &'a [PlannedTrial],
+    job_count: NonZeroUsize,
+    history: &mut Vec<Observation>,
+) -> Result<Option<(&'a Selection, Bundle)>, DebugError> {
+    let Bundle { summary, spec, .. } = &shrinker.smallest;
+    let attempts = Vec::from_iter(trials.iter().map(|trial| {
+        let (candidate, offset) = candidate::create_attempt(summary, indices, &trial.selection, trial.attempt_index);
+        (candidate, spec.seed.wrapping_add(offset.into()))
+    }));
+    let costs = Vec::from_iter(attempts.iter().map(|(Candidate { cutoff, .. }, _)| estimate_cost(*cutoff)));
+    let end_times = estimate_end_times(attempts.iter().map(|(candidate, _)| candidate.cutoff), job_count);
+    let (mut awaited, mut ended) = (FixedBitSet::with_capacity(trials.len()), FixedBitSet::with_capacity(trials.len()));
+    awaited.insert_range(..);
+    let mut best: Option<((f64, usize), BundleLoader<'_>)> = None;
+    shrinker.trials.run_trials(attempts, |index, failure| {
+        history.push(Observation { selection: trials[index].selection.clone(), has_failure: failure.is_some() });
+        ended.insert(index);
+        if let Some((outcome, load_bundle)) = failure {
+            if best.is_none() {
+                let end_time = end_times[index] + costs[index].mul_f64(GRACE_FRACTION);
+                let is_awaited =
+                    |other: usize| end_times[other] - costs[other] < end_times[index] && end_times[other] <= end_time;
+                (0..trials.len()).for_each(|other| awaited.set(other, is_awaited(other)));
+            }
+            let key = (measure_size(&outcome), index);
+            if best.as_ref().is_none_or(|(best_key, _)| key < *best_key) {
+                best = Some((key, load_bundle));
+            }
+        }
+        let straggler_count = count_stragglers(awaited.count_ones(..).min(job_count.get()));
+        if awaited.difference_count(&ended) <= straggler_count {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
+    })?;
+    best.map(|((_, index), load_bundle)| Ok((&trials[index].selection, load_bundle()?))).transpose()
 }
 
-impl Search<'_, '_> {
-    /// Returns whether a trial had the failure.
-    fn adopt_planned_subset(&mut self, orders: &FaultOrders, chunk_count: usize) -> Result<bool, DebugError> {
-        let (Bundle { summary, spec, .. }, is_last_necessary) = (&self.shrinker.smallest, self.is_last_necessary);
-        let settings =
-            PlanSettings { is_last_necessary, chunk_count, max_cost: MAX_COSTS[usize::from(is_last_necessary)] };
-        let mut planner =
-            Planner::new(orders, settings, &self.history, |selection| candidate::estimate_cost(summary, selection));
-        loop {
-            let batch = planner.plan_batch();
-            if batch.is_empty() || self.shrinker.trials.is_timed_out() {
-                return Ok(false);
-            }
-            let attempts = Vec::from_iter(
-                batch.iter().map(|(selection, index)| candidate::create_attempt(summary, selection, *index)),
-            );
-            let trials = Vec::from_iter(
-                attempts.iter().map(|(candidate, offset)| (candidate, spec.seed.wrapping_add((*offset).into()))),
-            );
-            let result = self.shrinker.trials.find_first_failure(&trials)?;
-            let passed_count = result.as_ref().map_or(batch.len(), |(index, _)| *index);
-            self.history.extend(batch[..passed_count].iter().map(|(selection, _)| selection.clone()));
-            if let Some((index, bundle)) = result {
-                let faults = &batch[index].0.faults;
-                let last = list_started_faults(&bundle.summary).last().and_then(|&index| faults.ones().nth(index));
-                self.is_last_necessary &= last.as_ref() == orders.by_start.last();
-                self.restrict_history(faults);
-                return self.shrinker.adopt_failure(bundle).map(|()| true);
-            }
-        }
-    }
-
-    /// Finds the last necessary fault by a ternary search. A prefix repeats the run up to its first omitted fault, so
-    /// it keeps a failure that depends on exact timing, which any other subset can lose.
-    fn adopt_shortest_prefix(&mut self, orders: &FaultOrders) -> Result<(), DebugError> {
-        let (Bundle { summary, spec, .. }, weights) = (self.shrinker.smallest.clone(), orders.compute_weights());
-        let mut untested_lengths = 0..orders.by_start.len();
-        while !untested_lengths.is_empty() {
-            let offsets = find_terciles(&weights[untested_lengths.clone()]);
-            let lengths = Vec::from_iter(offsets.into_iter().dedup().map(|offset| untested_lengths.start + offset));
-            // An adopted prefix can have failed earlier than the whole schedule.
-            let cutoff = get_cutoff(Duration::from_nanos(self.shrinker.smallest.summary.end_time_ns));
-            let candidates = Vec::from_iter(lengths.iter().map(|&length| Candidate {
-                cutoff,
-                ..candidate::select_faults(&summary, orders.by_start[..length].iter().copied(), Duration::ZERO)
-            }));
-            let trials = Vec::from_iter(candidates.iter().map(|candidate| (candidate, spec.seed)));
-            let result = self.shrinker.trials.find_first_failure(&trials)?;
-            let passed_count = result.as_ref().map_or(lengths.len(), |(index, _)| *index);
-            if let Some(length) = lengths[..passed_count].last() {
-                untested_lengths.start = length + 1;
-            }
-            if let Some((index, bundle)) = result {
-                untested_lengths.end = lengths[index];
-                self.shrinker.adopt_failure(bundle)?;
-            }
-        }
-        self.is_last_necessary = true;
-        self.restrict_history(&orders.create_set(&orders.by_start[..untested_lengths.end]));
-        Ok(())
-    }
-
-    /// Renumbers the history for a schedule that consists of `faults`.
-    fn restrict_history(&mut self, faults: &FixedBitSet) {
-        for selection in &mut self.history {
-            let mut renumbered = FixedBitSet::with_capacity(faults.count_ones(..));
-            renumbered.extend(faults.ones().positions(|index| selection.faults.contains(index)));
-            selection.faults = renumbered;
-        }
-    }
+/// Returns the product of the started faults and the cost of a run, which the search minimizes.
+fn measure_size(outcome: &Outcome) -> f64 {
+    let cost = estimate_cost(get_cutoff(Duration::from_nanos(outcome.end_time_ns)));
+    (outcome.fault_count - outcome.unfired_fault_count) as f64 * cost.as_secs_f64()
 }
 
-/// Returns the indices at which the sum of `weights` reaches one third and two thirds of its total.
-fn find_terciles(weights: &[f64]) -> [usize; 2] {
-    let total: f64 = weights.iter().sum();
-    [total / 3.0, total * 2.0 / 3.0].map(|mut remainder| {
-        let is_reached = |weight: &f64| {
-            remainder -= weight;
-            remainder <= 0.0
-        };
-        weights.iter().position(is_reached).unwrap_or_default()
-    })
+/// Makes `history` relative to `bundle`, the failure of `selection`. `indices` has the faults that had started before.
+fn rebase_history(history: &mut [Observation], selection: &Selection, indices: &[usize], bundle: &Bundle) {
+    let by_new_index = Vec::from_iter(selection.faults.ones().sorted_by_key(|&position| indices[position]));
+    let old_positions =
+        Vec::from_iter(list_started_faults(&bundle.summary).into_iter().map(|index| by_new_index[index]));
+    for Observation { selection: other, .. } in history {
+        other.keep_positions(&old_positions);
+        if other.variation.is_exact() && !selection.variation.is_exact() {
+            other.variation = Variation::Seed;
+        }
+    }
 }

@@ -11,14 +11,16 @@ fn shrunk_schedule_has_the_necessary_faults_and_is_a_regression_test() {
         output.assert_contains("this schedule fails 100 of 100");
         project.read_file("tests/a b.toml")
     };
-    let text = shrink_schedule("--jobs=1");
+    let [narrow_text, wide_text, text] = ["--jobs=1", "--jobs=64", "--jobs=4"].map(shrink_schedule);
     assert_eq!(shrink_schedule("--jobs=4"), text);
 
-    let faults = relaysim_format::parse_schedule(&text).unwrap().faults;
-    let [isolation, restart] = [&faults[0].fault, &faults[1].fault];
-    assert_eq!((isolation.host.as_str(), restart.host.as_str()), (PROXY_NAME, "server"));
-    assert!((400..=1000).contains(&isolation.duration.as_millis()), "{isolation}");
-    assert_eq!(restart.duration, Duration::from_millis(1));
+    for text in [&narrow_text, &wide_text, &text] {
+        let faults = relaysim_format::parse_schedule(text).unwrap().faults;
+        let [isolation, restart] = [&faults[0].fault, &faults[1].fault];
+        assert_eq!((isolation.host.as_str(), restart.host.as_str()), (PROXY_NAME, "server"));
+        assert!((400..=1000).contains(&isolation.duration.as_millis()), "{isolation}");
+        assert_eq!(restart.duration, Duration::from_millis(1));
+    }
 
     project
         .run_relaysim(&["replay", "--quiet", "tests/a b.bundle"])
