@@ -62,7 +62,7 @@ impl From<BuildError> for CommandError {
 impl From<DebugError> for CommandError {
     fn from(error: DebugError) -> Self {
         let status = match error {
-            DebugError::Mismatch(_) => ExitStatus::HashMismatch,
+            DebugError::Mismatch(_) | DebugError::Nondeterminism { .. } => ExitStatus::HashMismatch,
             DebugError::Attempt(_)
             | DebugError::Farm(_)
             | DebugError::Output(_)

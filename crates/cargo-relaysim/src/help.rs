@@ -19,6 +19,8 @@ const EXAMPLES: &[(&str, &str)] = &[
     ("export", "relaysim export failure.bundle --output failure.export"),
     ("recheck", "cargo relaysim recheck failure.bundle"),
     ("recheck", "cargo relaysim recheck failure.bundle -- --features quic"),
+    ("compare", "relaysim compare relay_chain --old main.build --new branch.build --seeds 0..1000"),
+    ("compare", "relaysim compare relay_chain --old main.build --new branch.build --max-increase stall_ms.p90=10%"),
     ("shrink", "relaysim shrink failure.bundle --output small.toml"),
     ("explain", r"relaysim explain failure.bundle --log debug --log-matches 'session_id=22\b'"),
     ("explain", "relaysim explain failure.bundle --causality"),

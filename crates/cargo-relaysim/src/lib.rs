@@ -3,6 +3,7 @@
 // These macros panic if the stream is closed or full.
 #![deny(clippy::print_stderr, clippy::print_stdout)]
 
+mod compare;
 mod completions;
 mod debugger;
 mod diagnostic;
@@ -53,6 +54,8 @@ enum Command {
     Export(export::Arguments),
     /// Check a fix: run a saved failure's seed, its neighbours and its faults against the working tree.
     Recheck(recheck::Arguments),
+    /// Run two builds with equal seeds and faults, and report how their recorded values differ.
+    Compare(compare::Arguments),
     /// Reduce the faults of a saved failure to those that matter.
     Shrink(shrink::Arguments),
     /// Show the wakes, timers and packets that led to a saved failure.
@@ -70,6 +73,7 @@ enum Command {
 
 fn execute_command(command: Command) -> CommandResult {
     match command {
+        Command::Compare(arguments) => compare::execute_command(arguments),
         Command::Completions(arguments) => completions::execute_command(arguments),
         Command::Farm(command) => farm::execute_command(command),
         Command::Init(arguments) => init::execute_command(arguments),

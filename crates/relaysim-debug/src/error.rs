@@ -1,5 +1,6 @@
 //! The error type of this crate.
 
+use relaysim_format::BuildId;
 use relaysim_runner::AttemptError;
 use std::io;
 use std::path::PathBuf;
@@ -26,6 +27,15 @@ pub enum DebugError {
     Attempt(#[from] AttemptError),
     #[error("the timeout passed before the branches had ended")]
     BranchTimeout,
+    #[error(
+        "two executions of seed {seed} of build {build_id:.12} differ; `cargo relaysim run --verify all` finds where"
+    )]
+    Nondeterminism { build_id: BuildId, seed: u64 },
+    #[error(
+        "build {build_id:.12} cannot run seed {seed}{}: {message}",
+        if *has_schedule { " with the faults that the old build drew" } else { "" }
+    )]
+    RejectedInput { build_id: BuildId, seed: u64, has_schedule: bool, message: String },
     #[error("the farm did not run the trials: {0}")]
     Farm(String),
     #[error("cannot read the saved trace {path}: {error}; without that file, the trace is regenerated")]

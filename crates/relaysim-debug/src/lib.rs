@@ -2,6 +2,7 @@
 #![forbid(unsafe_code)]
 
 mod causality;
+mod comparison;
 mod cutoff;
 mod debugger;
 mod error;
@@ -18,6 +19,7 @@ mod trace_tail;
 mod trial_executor;
 
 pub use causality::{CausalityOptions, measure_causality};
+pub use comparison::{BundleSaver, ComparedBuild, run_pairs};
 pub use debugger::{debug_run, find_failing_poll};
 pub use error::DebugError;
 pub use event_names::find_event_index;

@@ -3,6 +3,7 @@
 
 mod campaign;
 mod cause;
+mod comparison;
 mod diagnosis;
 mod entry;
 mod explanation;
@@ -18,6 +19,10 @@ pub use campaign::{
 pub use campaign::{SeedValue, ValueBaseline, ValueReport, ValueStatistics};
 use campaign::{format_number, format_rate};
 pub use cause::CauseKey;
+pub use comparison::{
+    ComparisonReport, Direction, FailedRun, Limit, LimitResult, LimitStatus, PairTotals, PairedRuns, PerBuild,
+    ValueComparison,
+};
 pub use diagnosis::{
     Diagnosis, DiagnosisLink, DiagnosisReport, DiagnosisState, DiagnosisSubject, FailureRate, Findings, PacketCapture,
     Recheck, RecheckResult, TimeWindow,
@@ -32,7 +37,7 @@ pub use known_failures::{KnownFailure, KnownFailures};
 pub use page::{
     render_diagnosed_failure, render_explanation_page, render_failure_section, render_farm_findings, render_report_page,
 };
-pub use variation::SeedVariation;
+pub use variation::{Change, Estimate, SeedVariation};
 
 /// The CSS of all pages.
 pub const STYLE_SHEET: &str = include_str!("../templates/style.css");

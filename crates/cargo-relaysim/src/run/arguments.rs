@@ -36,7 +36,7 @@ pub struct Arguments {
     pub shard_count: Option<ShardCount>,
     /// A value for `sim.get_parameter(NAME)`; can be repeated
     #[arg(long = "parameter", value_name = "NAME=VALUE")]
-    parameters: Vec<String>,
+    pub parameters: Vec<String>,
     /// A TOML file or a bundle whose faults replace those of the test
     #[arg(long, value_name = "FILE")]
     pub schedule: Option<PathBuf>,
@@ -158,6 +158,19 @@ pub fn parse_priority(text: &str) -> anyhow::Result<NonZeroU32> {
     priority.with_context(|| format!("expected an integer from 1 to {}", CampaignRequest::MAX_PRIORITY))
 }
 
+pub fn parse_parameters(texts: &[String]) -> anyhow::Result<BTreeMap<String, String>> {
+    let mut parameters = BTreeMap::new();
+    for text in texts {
+        let Some((name, value)) = text.split_once('=').filter(|(name, _)| !name.trim().is_empty()) else {
+            bail!("--parameter {text:?} does not have the form NAME=VALUE");
+        };
+        if let Some(earlier_value) = parameters.insert(name.trim().to_owned(), value.to_owned()) {
+            ensure!(earlier_value == value, "parameter {name:?} has two values: {earlier_value:?} and {value:?}");
+        }
+    }
+    Ok(parameters)
+}
+
 fn parse_hang_timeout(text: &str) -> anyhow::Result<humantime::Duration> {
     let timeout = crate::duration::parse_duration(text)?;
     ensure!(CampaignRequest::HANG_TIMEOUT_RANGE.contains(&*timeout), "expected a duration from 10ms to 24h");
@@ -190,19 +203,6 @@ impl Arguments {
     pub fn locate_files(&self, output_directory: &Path, spec: &CampaignSpec) -> CampaignFiles {
         let executable = Some(relaysim_runner::get_build_path(output_directory, spec.build_id));
         CampaignFiles { executable, schedule: self.schedule.clone().or(self.recorded_bundle_path.clone()) }
-    }
-
-    pub fn parse_parameters(&self) -> anyhow::Result<BTreeMap<String, String>> {
-        let mut parameters = BTreeMap::new();
-        for text in &self.parameters {
-            let Some((name, value)) = text.split_once('=').filter(|(name, _)| !name.trim().is_empty()) else {
-                bail!("--parameter {text:?} does not have the form NAME=VALUE");
-            };
-            if let Some(earlier_value) = parameters.insert(name.trim().to_owned(), value.to_owned()) {
-                ensure!(earlier_value == value, "parameter {name:?} has two values: {earlier_value:?} and {value:?}");
-            }
-        }
-        Ok(parameters)
     }
 
     pub fn uses_pgo(&self) -> bool {

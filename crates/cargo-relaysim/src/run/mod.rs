@@ -13,7 +13,7 @@ mod results;
 mod running_seeds;
 mod selection;
 
-pub use arguments::{Arguments, MessageFormat, count_cores, parse_job_count, parse_priority};
+pub use arguments::{Arguments, MessageFormat, count_cores, parse_job_count, parse_parameters, parse_priority};
 pub use remote::{AttachArguments, FIRST_CONTACT_TIMEOUT, attach_campaign};
 
 use crate::diagnostic::print_diagnostic;
@@ -40,7 +40,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         arguments::read_known_failures(path).map_err(|error| error.context(format!("--known-failures {path}")))
     });
     let known_failures = known_failures.transpose().map_err(CommandError::from_usage)?.unwrap_or_default();
-    let parameters = arguments.parse_parameters().map_err(CommandError::from_usage)?;
+    let parameters = parse_parameters(&arguments.parameters).map_err(CommandError::from_usage)?;
     let schedule = arguments.schedule.as_deref().map(load_schedule);
     let (schedule, fault_locations) = schedule.transpose()?.unzip();
     if schedule.as_ref().is_some_and(|schedule| schedule.faults.is_empty()) {

@@ -1,14 +1,9 @@
 //! Decides which changes of a recorded value a report states.
 
 use super::{CampaignReport, ValueBaseline, ValueReport, ValueStatistics};
-use crate::variation::{MIN_SEED_COUNT, SeedVariation};
+use crate::variation::{MIN_SEED_COUNT, SIGNIFICANCE_LEVEL, STATISTICS, SeedVariation};
 use crate::{CampaignReference, TestHistory};
 use std::collections::BTreeMap;
-
-/// The probability that a campaign states any change although its distributions are those of the baseline.
-const SIGNIFICANCE_LEVEL: f64 = 0.01;
-/// The tested statistics. `None` is the mean. An extreme depends on one seed, and on the number of seeds.
-const STATISTICS: [(&str, Option<u64>); 4] = [("mean", None), ("p50", Some(50)), ("p90", Some(90)), ("p99", Some(99))];
 
 impl CampaignReport {
     /// Sets the baseline of each value to the last campaign in `history` with the configuration of `campaign`.

@@ -1,7 +1,10 @@
 //! How recorded values and faults vary between the seeds of a campaign. The totals are mergeable and of bounded size.
 
+mod paired;
 mod ratio;
 
+pub use paired::{Change, Estimate};
+pub(crate) use paired::{Pairs, SeedValues};
 pub(crate) use ratio::MIN_SEED_COUNT;
 
 use crate::format_number;
@@ -10,6 +13,11 @@ use relaysim_format::{Distribution, FaultStatistics};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// The probability that a report states any change although the distributions are equal.
+pub(crate) const SIGNIFICANCE_LEVEL: f64 = 0.01;
+/// The tested statistics. `None` is the mean. An extreme depends on one seed, and on the number of seeds.
+pub(crate) const STATISTICS: [(&str, Option<u64>); 4] =
+    [("mean", None), ("p50", Some(50)), ("p90", Some(90)), ("p99", Some(99))];
 /// The probability that campaigns with the same fault generator are reported to have other faults.
 const FAULT_SIGNIFICANCE_LEVEL: f64 = 0.05;
 

@@ -4,6 +4,7 @@
 //! seeds' sums to their counts, and a percentile's rank is the ratio of their counts below it to their counts.
 
 use serde::{Deserialize, Serialize};
+use std::f64::consts::SQRT_2;
 
 /// With fewer seeds, one unusual seed decides the result.
 pub const MIN_SEED_COUNT: u64 = 10;
@@ -52,7 +53,56 @@ impl Moments {
     }
 }
 
+/// Returns the probability that a normal variable is further than `score` standard deviations from its mean.
+fn compute_tail_probability(score: f64) -> f64 {
+    libm::erfc(score / SQRT_2)
+}
+
+/// Returns the number of standard errors that a mean of `seed_count` seeds exceeds with `significance_level`.
+pub(super) fn compute_critical_value(seed_count: u64, significance_level: f64) -> f64 {
+    let score = find_threshold(0.0, 40.0, |score| compute_tail_probability(score) <= significance_level);
+    // From 9 degrees of freedom on, this is within 1% of the quantile of Student's distribution.
+    let degrees = seed_count as f64 - 1.0;
+    (degrees * (score * score * (degrees - 1.5) / (degrees - 1.0).powi(2)).exp_m1()).sqrt()
+}
+
+/// Returns the lowest number from `start` to `end` for which `is_reached` holds, or else `end`.
+pub(super) fn find_threshold(start: f64, end: f64, is_reached: impl Fn(f64) -> bool) -> f64 {
+    // These integers have the order of the numbers, and the conversion is its own inverse.
+    let convert_bits = |bits: i64| bits ^ ((bits >> 63) & i64::MAX);
+    let to_number = |key| f64::from_bits(convert_bits(key) as u64) + 0.0;
+    let [mut start, mut end] = [start, end].map(|number| convert_bits(number.to_bits() as i64));
+    while start < end {
+        let middle = start.midpoint(end).min(end - 1);
+        if is_reached(to_number(middle)) { end = middle } else { start = middle + 1 }
+    }
+    to_number(end)
+}
+
 impl Ratio {
+    /// Takes the numerator and the weight of each seed.
+    pub fn from_seeds(seeds: impl Iterator<Item = (f64, f64)>) -> Self {
+        let mut ratio = Self(Moments::default(), Weights::default());
+        for (value, weight) in seeds {
+            ratio.0.merge(Moments::from_seed(value, weight));
+            ratio.1.merge(Weights::from_seed(weight));
+        }
+        ratio
+    }
+
+    /// Returns the standard error of the difference between two ratios of the same seeds, each times its factor.
+    pub fn compute_paired_error(seeds: &[[(f64, f64); 2]], factors: [f64; 2]) -> f64 {
+        let ratios = [0, 1].map(|side| Self::from_seeds(seeds.iter().map(|pair| pair[side])));
+        let differences = seeds.iter().map(|pair| {
+            let [first, second] = [0, 1].map(|side| {
+                let ((value, weight), ratio) = (pair[side], ratios[side]);
+                factors[side] * (value - ratio.compute_value() * weight) / ratio.1.sum
+            });
+            (second - first, 1.0)
+        });
+        (Self::from_seeds(differences).compute_seed_variance() * seeds.len() as f64).sqrt()
+    }
+
     pub fn compute_value(self) -> f64 {
         self.0.0 / self.1.sum
     }
@@ -90,6 +140,6 @@ impl Ratio {
         let variance =
             sum_variances(&Self::compute_seed_variance).max(sum_variances(&|_| pooled.compute_seed_variance()));
         let difference = (self.compute_value() - other.compute_value()).abs();
-        libm::erfc(difference / (2.0 * variance).sqrt()) < significance_level
+        compute_tail_probability(difference / variance.sqrt()) < significance_level
     }
 }

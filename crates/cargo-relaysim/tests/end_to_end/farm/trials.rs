@@ -1,7 +1,9 @@
-//! `shrink --farm`.
+//! The commands that run trials: `shrink`, `explain --causality` and `compare`.
 
 use super::fixture::{Farm, Process, wait_until};
+use serde_json::Value;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 #[test]
 fn shrink_on_a_farm_with_a_lost_worker_has_the_local_result() {
@@ -34,5 +36,61 @@ fn shrink_on_a_farm_with_a_lost_worker_has_the_local_result() {
         (farm_bundle.spec, farm_bundle.summary.trace_hash),
         (local_bundle.spec, local_bundle.summary.trace_hash)
     );
+    let [farm_curve, local_curve] = [&farm_option, "--jobs=2"].map(|option| {
+        farm.run_relaysim(&["explain", url, "--causality", "--branches=2", option]).assert_exit_code(0).stdout
+    });
+    assert!(farm_curve.contains("| 2 of 2"), "{farm_curve}");
+    assert_eq!(farm_curve, local_curve);
     assert_eq!(farm.list_campaigns(), campaigns);
+}
+
+/// Writes the builds `0`, `1` and `2`, which have those revisions.
+fn write_revisions(farm: &Farm) {
+    let (mut build, text) = (fs::read(&farm.executable_path).unwrap(), b"revision of the build: 0");
+    let position = build.windows(text.len()).position(|window| window == text).unwrap() + text.len() - 1;
+    for name in ["0", "1", "2"] {
+        build[position] = name.as_bytes()[0];
+        fs::write(farm.get_path(name), &build).unwrap();
+        fs::set_permissions(farm.get_path(name), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+}
+
+#[test]
+fn compare_gives_both_builds_the_same_faults_here_and_on_a_farm() {
+    let farm = Farm::new(1);
+    write_revisions(&farm);
+    let run_compare = |options: &[&str]| {
+        let arguments = ["compare", "periodic", "--old=./0", "--seeds=9000..9016", "--parameter=has_faults=true"];
+        farm.run_relaysim(&[&arguments, options].concat())
+    };
+    run_compare(&["--new=./0", "--max-increase=start_ms.mean=0%"])
+        .assert_exit_code(0)
+        .assert_contains("16 seeds compared with equal faults (16 with equal traces)")
+        .assert_contains("--max-increase start_ms.mean=0%: met");
+    run_compare(&["--new=./1", "--max-increase=start_ms.p90=5%", "--max-decrease=start_ms.mean=0"])
+        .assert_exit_code(1)
+        .assert_contains("+10% (+10% to +10%) *")
+        .assert_contains("start_ms.p90=5%: EXCEEDED")
+        .assert_contains("start_ms.mean=0: met");
+    run_compare(&["--new=./1", "--max-increase=stop_ms.p90=5%"])
+        .assert_exit_code(2)
+        .assert_contains("no compared seed has");
+    run_compare(&["--new=./1", "--max-increase=start_ms.p90=5%", "--parameter=failure_period=1"]).assert_exit_code(1);
+    run_compare(&["--new=./missing"]).assert_exit_code(2).assert_contains("--new ./missing");
+
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let _workers = ["a", "b"].map(|name| farm.start_worker(name, ""));
+    let [farm_report, local_report] = [&format!("--farm=http://{}", farm.addresses[0]), "--jobs=2"].map(|option| {
+        run_compare(&["--new=./2", option])
+            .assert_exit_code(2)
+            .assert_contains("with the faults that the old build drew");
+        let output = run_compare(&["--new=./1", "--parameter=failure_period=10", "--message-format=json", option]);
+        serde_json::from_str::<Value>(&output.assert_exit_code(1).stdout).unwrap()
+    });
+    assert_eq!(farm_report, local_report);
+    let count = &farm_report["values"][0]["changes"]["count"];
+    assert!(farm_report["compared_seed_count"] == 14 && count["old"].as_f64() > Some(1.0), "{farm_report}");
+    assert_eq!(count["old"], count["new"]);
+    let bundle = farm_report["failed_runs"]["new"][1]["bundle"].as_str().unwrap();
+    farm.run_relaysim(&["replay", bundle]).assert_exit_code(0).assert_contains("9010 is unlucky");
 }

@@ -1,5 +1,8 @@
 use std::time::Duration;
 
+/// A test edits the last digit in a copy of the executable, which gives a second build without a compiler.
+static REVISION: [u8; 24] = *b"revision of the build: 0";
+
 /// Fails for each multiple of the parameter `failure_period`. Other parameters give one seed another defect.
 #[relaysim::test]
 fn periodic(sim: &mut relaysim::Sim) {
@@ -11,9 +14,16 @@ fn periodic(sim: &mut relaysim::Sim) {
     if sim.get_parameter("invalid_seed") == Some(seed) {
         return;
     }
+    let revision = std::hint::black_box(&REVISION)[23] - b'0';
     if sim.get_parameter("has_faults") == Some(true) {
-        sim.add_host("server", std::future::pending::<std::io::Result<()>>);
-        let profile = relaysim::FaultProfile::new("server").only([relaysim::FaultType::Restart]);
+        let name = if revision == 2 { "renamed" } else { "server" };
+        sim.add_host(name, move || {
+            relaysim::record_value("start_ms", (100 + seed) as f64 * (1.0 + 0.1 * f64::from(revision)));
+            std::future::pending::<std::io::Result<()>>()
+        });
+        // Revision 1 would draw no restart.
+        let fault_type = if revision == 1 { relaysim::FaultType::Pause } else { relaysim::FaultType::Restart };
+        let profile = relaysim::FaultProfile::new(name).only([fault_type]);
         sim.generate_faults(profile.window(Duration::from_secs(1)..=Duration::from_secs(50)));
     }
     if mode == "lock" {
