@@ -22,10 +22,10 @@ const MAX_SEED_COUNT: u128 = 100_000;
 pub struct Arguments {
     /// The test to run
     test: String,
-    /// The build whose runs draw the faults: a file such as .relaysim/builds/BUILD_ID, or a farm's URL of one
+    /// The earlier build: a file such as .relaysim/builds/BUILD_ID, or a farm's URL of one
     #[arg(long, value_name = "BUILD")]
     old: PathBuf,
-    /// The build that runs the same seeds with the same faults
+    /// The build that is compared with it
     #[arg(long, value_name = "BUILD")]
     new: PathBuf,
     /// The seeds to run: START..END or START..=LAST
@@ -85,10 +85,9 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     };
     let print_progress =
         |count| print_diagnostic!("Both builds ran {count} of {} seeds", arguments.seeds.count_seeds());
-    let (pairs, failed_runs) =
-        run_pairs(&builds, arguments.seeds.first()..=arguments.seeds.last(), &save_bundle, print_progress)?;
+    let pairs = run_pairs(&builds, arguments.seeds.first()..=arguments.seeds.last(), &save_bundle, print_progress)?;
     let limits = [&arguments.increase_limits[..], &arguments.decrease_limits].concat();
-    let report = pairs.create_report(&test, build_id, failed_runs, &limits);
+    let report = pairs.create_report(&test, build_id, &limits);
     let text = match arguments.message_format {
         MessageFormat::Human => relaysim_runner::escape_control_characters(&report.to_string()).to_string(),
         MessageFormat::Json => format!("{}\n", serde_json::json!(report)),

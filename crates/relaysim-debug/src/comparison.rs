@@ -1,7 +1,7 @@
 //! Runs two builds with equal seeds and equal faults.
 
 use crate::{DebugError, TrialExecutor, TrialList, TrialResult, TrialTarget};
-use relaysim_format::{Bundle, FaultSchedule, Outcome};
+use relaysim_format::{Bundle, FailureCause, FaultSchedule, Outcome};
 use relaysim_report::{FailedRun, PairedRuns, PerBuild};
 use relaysim_runner::{Cancellation, Executable, SeedExecution, Trial};
 use std::ops::{ControlFlow, RangeInclusive};
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 /// The schedules of a batch of seeds are in memory together, and should have at most this many faults.
 const MAX_BATCH_FAULT_COUNT: u64 = 2_000_000;
-const BATCH_LENGTHS: RangeInclusive<u64> = 64..=10_000;
+const BATCH_LENGTHS: RangeInclusive<u64> = 32..=5_000;
 
 /// One of the two builds.
 pub struct ComparedBuild<'a> {
@@ -24,68 +24,92 @@ pub struct ComparedBuild<'a> {
 /// Saves the bundle of a failed run, and returns where.
 pub type BundleSaver<'a> = dyn Fn(&Bundle) -> Result<String, DebugError> + 'a;
 
-/// Runs each of `seeds` in the old build, and then with that run's schedule in the new one. It passes the number of
-/// finished seeds to `on_progress`.
+/// Runs each of `seeds` in one build, and then with that run's schedule in the other. It passes the number of finished
+/// seeds to `on_progress`.
+///
+/// A profile aims its faults at the run that draws them, so the builds take turns, unless the old one rejects the
+/// faults of the new one.
 pub fn run_pairs(
     builds: &PerBuild<ComparedBuild<'_>>,
     mut seeds: RangeInclusive<u64>,
     save_bundle: &BundleSaver<'_>,
     on_progress: impl Fn(u64),
-) -> Result<(PairedRuns, PerBuild<Vec<FailedRun>>), DebugError> {
-    let (mut pairs, mut failed_runs) = (PairedRuns::default(), PerBuild::<Vec<_>>::default());
-    let (mut seed_count, mut fault_count) = (0, 0);
+) -> Result<PairedRuns, DebugError> {
+    let (mut pairs, mut seed_count, mut fault_count) = (PairedRuns::default(), 0, 0);
     while !seeds.is_empty() {
         let affordable_length = (MAX_BATCH_FAULT_COUNT * seed_count / (fault_count + 1)).min(*BATCH_LENGTHS.end());
         let length = affordable_length.max(*BATCH_LENGTHS.start()).max(builds.old.executor.count_jobs().get() as u64);
-        let mut trials = Vec::from_iter(seeds.by_ref().take(length as usize).map(|seed| Trial {
-            seed,
-            schedule: None,
-            branch: None,
-            shard_assignment: None,
-            cutoff: Duration::MAX,
-            saves_pass: true,
-        }));
-        let old_runs = builds.old.run_seeds(&trials, save_bundle, &mut failed_runs.old)?;
-        let (old_outcomes, schedules): (Vec<_>, Vec<_>) = old_runs.into_iter().unzip();
-        for (trial, schedule) in trials.iter_mut().zip(schedules) {
-            (trial.schedule, trial.saves_pass) = (Some(schedule), false);
-        }
-        let new_runs = builds.new.run_seeds(&trials, save_bundle, &mut failed_runs.new)?;
-        for ((trial, old), (new, _)) in trials.iter().zip(old_outcomes).zip(new_runs) {
-            (seed_count, fault_count) = (seed_count + 1, fault_count + old.fault_count);
-            if old.failure.is_none() && new.failure.is_none() {
-                pairs.add_pair(trial.seed, [&old, &new]);
+        let (even_seeds, odd_seeds): (Vec<_>, Vec<_>) =
+            seeds.by_ref().take(2 * length as usize).partition(|seed| seed % 2 == 0);
+        for (seeds, is_new_first) in [(even_seeds, false), (odd_seeds, pairs.rejection_message.is_none())] {
+            let runs = match run_batch(builds, &seeds, is_new_first, save_bundle) {
+                Err(DebugError::RejectedInput { has_schedule: true, message, .. }) if is_new_first => {
+                    pairs.rejection_message = Some(message);
+                    run_batch(builds, &seeds, false, save_bundle)
+                }
+                result => result,
+            };
+            for (seed, [old, new]) in seeds.into_iter().zip(runs?) {
+                (seed_count, fault_count) = (seed_count + 1, fault_count + old.outcome.fault_count);
+                if old.failure.is_none() && new.failure.is_none() {
+                    pairs.add_pair(seed, [&old.outcome, &new.outcome]);
+                }
+                pairs.failed_runs.old.extend(old.failure);
+                pairs.failed_runs.new.extend(new.failure);
             }
         }
         on_progress(seed_count);
     }
-    Ok((pairs, failed_runs))
+    Ok(pairs)
+}
+
+#[derive(Clone)]
+struct Run {
+    outcome: Outcome,
+    /// Empty unless the run has drawn its faults.
+    schedule: FaultSchedule,
+    failure: Option<FailedRun>,
+}
+
+/// Returns the old and the new run of each of `seeds`. The first build draws the faults.
+fn run_batch(
+    PerBuild { old, new }: &PerBuild<ComparedBuild<'_>>,
+    seeds: &[u64],
+    is_new_first: bool,
+    save_bundle: &BundleSaver<'_>,
+) -> Result<Vec<[Run; 2]>, DebugError> {
+    let [first_build, second_build] = if is_new_first { [new, old] } else { [old, new] };
+    let create_trial = |seed, schedule: Option<_>| {
+        let saves_pass = schedule.is_none();
+        Trial { seed, schedule, branch: None, shard_assignment: None, cutoff: Duration::MAX, saves_pass }
+    };
+    let trials = Vec::from_iter(seeds.iter().map(|&seed| create_trial(seed, None)));
+    let mut first_runs = first_build.run_seeds(&trials, save_bundle)?;
+    let schedules = first_runs.iter_mut().map(|run| Some(std::mem::take(&mut run.schedule)));
+    let trials = Vec::from_iter(seeds.iter().zip(schedules).map(|(&seed, schedule)| create_trial(seed, schedule)));
+    let pairs = first_runs.into_iter().zip(second_build.run_seeds(&trials, save_bundle)?);
+    Ok(pairs.map(|(first, second)| if is_new_first { [second, first] } else { [first, second] }).collect())
 }
 
 impl ComparedBuild<'_> {
-    /// Returns the outcome of each trial and, with `saves_pass`, its schedule. Each failure is saved, and runs twice.
-    fn run_seeds(
-        &self,
-        trials: &[Trial],
-        save_bundle: &BundleSaver<'_>,
-        failed_runs: &mut Vec<FailedRun>,
-    ) -> Result<Vec<(Outcome, FaultSchedule)>, DebugError> {
+    /// Each failure is saved, and runs twice.
+    fn run_seeds(&self, trials: &[Trial], save_bundle: &BundleSaver<'_>) -> Result<Vec<Run>, DebugError> {
         let (mut runs, mut failures) = (vec![None; trials.len()], Vec::new());
         self.run_trials(trials, |index, outcome, load_bundle| {
-            let mut schedule = FaultSchedule::default();
-            if outcome.failure.is_some() || trials[index].saves_pass && outcome.fault_count > 0 {
+            let (trial, run) = (&trials[index], Run { outcome, schedule: FaultSchedule::default(), failure: None });
+            let run = runs[index].insert(run);
+            if run.outcome.failure.is_some() || trial.saves_pass && run.outcome.fault_count > 0 {
                 let bundle = load_bundle()?;
-                if let Some(failure) = outcome.failure.clone() {
-                    let (seed, kind, message) = (trials[index].seed, failure.kind, failure.message);
-                    failed_runs.push(FailedRun { seed, kind, message, bundle: save_bundle(&bundle)? });
-                    failures.push((trials[index].clone(), outcome.trace_hash));
+                if let Some(FailureCause { kind, message, .. }) = run.outcome.failure.clone() {
+                    run.failure = Some(FailedRun { seed: trial.seed, kind, message, bundle: save_bundle(&bundle)? });
+                    failures.push((trial.clone(), run.outcome.trace_hash));
                 }
-                schedule = bundle.summary.schedule;
+                if trial.saves_pass {
+                    run.schedule = bundle.summary.schedule;
+                }
             }
-            runs[index] = Some((outcome, schedule));
             Ok(())
         })?;
-        failed_runs.sort_by_key(|run| run.seed);
 
         let (trials, hashes): (Vec<_>, Vec<_>) = failures.into_iter().unzip();
         self.run_trials(&trials, |index, outcome, _| {

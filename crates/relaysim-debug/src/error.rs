@@ -33,7 +33,7 @@ pub enum DebugError {
     Nondeterminism { build_id: BuildId, seed: u64 },
     #[error(
         "build {build_id:.12} cannot run seed {seed}{}: {message}",
-        if *has_schedule { " with the faults that the old build drew" } else { "" }
+        if *has_schedule { " with the faults that the other build drew" } else { "" }
     )]
     RejectedInput { build_id: BuildId, seed: u64, has_schedule: bool, message: String },
     #[error("the farm did not run the trials: {0}")]

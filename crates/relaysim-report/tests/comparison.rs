@@ -22,7 +22,7 @@ fn compare_outcomes(outcomes: impl Iterator<Item = [Outcome; 2]>, limits: &[&str
     outcomes.zip(0..).for_each(|(outcomes, seed)| pairs.add_pair(seed, outcomes.each_ref()));
     let limits = Vec::from_iter(limits.iter().map(|text| Limit::parse_text(text, Direction::Increase).unwrap()));
     let build_id = PerBuild { old: BuildId::compute(b"old"), new: BuildId::compute(b"new") };
-    pairs.create_report("test", build_id, PerBuild::default(), &limits)
+    pairs.create_report("test", build_id, &limits)
 }
 
 /// Each run records 1 to 10 values within 10% of its level. With `is_paired`, both runs of a seed have the same level.
@@ -93,7 +93,7 @@ fn missing_values_and_faults_are_reported() {
     assert_eq!(report.limits[0].status, LimitStatus::NotCompared);
     let text = report.to_string();
     for expected in [
-        "fewer faults fired in the new build in 2 seeds, such as seed 18. Of 40 faults, 2 never fired there",
+        "different numbers of faults in 2 seeds, such as seed 18. Of 40 faults, 2 never fired in the new build",
         "the old has 20, the new 3",
         "in only one build: 17 in the old, 0 in the new",
         "which are left out: 0 in the old, 3 in the new",

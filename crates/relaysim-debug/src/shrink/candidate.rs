@@ -7,8 +7,6 @@ use itertools::Itertools;
 use relaysim_format::{Fault, FaultKind, FaultSchedule, Link, MAX_VIRTUAL_TIME, RunSummary, ScheduledFault, Traffic};
 use std::time::Duration;
 
-/// Durations and strengths are divided by these factors.
-const WEAKENING_DIVISORS: [u32; 2] = [8, 2];
 /// A random weakening divides by a power of two up to this one.
 const MAX_DIVISOR_EXPONENT: u32 = 13;
 /// Faults move no earlier than this, so that they do not change from disturbing traffic to disturbing start-up.
@@ -99,11 +97,10 @@ pub(super) fn list_removals(summary: &RunSummary) -> Vec<Candidate> {
     candidates.dedup().collect()
 }
 
-/// Returns schedules in which the fault at `index` is shorter or weaker.
-pub(super) fn list_weakenings(summary: &RunSummary, index: usize) -> Vec<Candidate> {
+/// Returns schedules in which the duration or the strength of the fault at `index` is divided by one of `divisors`.
+pub(super) fn list_weakenings(summary: &RunSummary, index: usize, divisors: &[u32]) -> Vec<Candidate> {
     let (faults, failure_time) = (&summary.schedule.faults, Duration::from_nanos(summary.end_time_ns));
-    let variants =
-        WEAKENING_DIVISORS.into_iter().flat_map(|divisor| list_weaker_faults(&faults[index], failure_time, divisor));
+    let variants = divisors.iter().flat_map(|&divisor| list_weaker_faults(&faults[index], failure_time, divisor));
     Vec::from_iter(
         variants
             .map(|variant| Candidate::new([&faults[..index], &[variant], &faults[index + 1..]].concat(), failure_time)),

@@ -144,7 +144,7 @@ impl Shrinker<'_> {
 
     fn weaken_each_fault(&mut self) -> Result<(), DebugError> {
         for index in 0..self.count_faults() {
-            while self.adopt_first_failure(|summary| candidate::list_weakenings(summary, index))? {}
+            while self.adopt_first_failure(|summary| candidate::list_weakenings(summary, index, &[8, 2]))? {}
         }
         self.remove_single_faults()
     }
@@ -159,9 +159,14 @@ impl Shrinker<'_> {
             let mut attempts = self.list_trials(&Vec::from_iter(removals));
             attempts.truncate(job_count / 3);
             let removal_count = attempts.len();
+            let mut weakenings = Vec::new();
+            for (index, exponent) in itertools::iproduct!(0..self.count_faults(), 1..=MIN_ROUND_EXPONENT) {
+                let candidates = candidate::list_weakenings(summary, index, &[1 << exponent]);
+                weakenings.extend(candidates.into_iter().map(|candidate| (candidate, exponent)));
+            }
             let draws = std::iter::repeat_with(|| candidate::draw_weakening(summary, &mut rng)).take(8 * job_count);
-            let mut weakenings =
-                Vec::from_iter(draws.filter(|&(_, exponent)| exponent > 0).take(job_count - removal_count));
+            let draw_count = job_count.saturating_sub(removal_count + weakenings.len());
+            weakenings.extend(draws.filter(|&(_, exponent)| exponent > 0).take(draw_count));
             weakenings.sort_by_key(|&(_, exponent)| Reverse(exponent));
             attempts.extend(weakenings.iter().enumerate().map(|(index, weakening)| {
                 let repetition_count = weakenings[..index].iter().filter(|&other| other == weakening).count();

@@ -46,13 +46,17 @@ pub struct PairTotals {
     pub fault_count: u64,
     /// The number of those that never started.
     pub unfired_fault_count: PerBuild<u64>,
-    /// The seeds in which fewer faults started in the new build than in the old one.
-    pub seeds_with_fewer_faults: BTreeSet<u64>,
+    /// The seeds in which the builds started different numbers of them.
+    pub seeds_with_unequal_faults: BTreeSet<u64>,
 }
 
-/// Collects the seeds that passed in both builds.
+/// Collects the runs of both builds.
 #[derive(Debug, Default)]
 pub struct PairedRuns {
+    /// In any order.
+    pub failed_runs: PerBuild<Vec<FailedRun>>,
+    /// Why the old build rejected the faults of the new one, and therefore drew those of every seed.
+    pub rejection_message: Option<String>,
     totals: PairTotals,
     /// By name and seed, so the order in which runs end changes no sum.
     values: BTreeMap<String, BTreeMap<u64, [SeedValues; 2]>>,
@@ -88,6 +92,8 @@ pub struct ComparisonReport {
     pub totals: PairTotals,
     /// In the order of their seeds.
     pub failed_runs: PerBuild<Vec<FailedRun>>,
+    /// See [`PairedRuns::rejection_message`].
+    pub rejection_message: Option<String>,
     /// In the order of their names.
     pub values: Vec<ValueComparison>,
     /// In the order of the command line.
@@ -95,7 +101,7 @@ pub struct ComparisonReport {
 }
 
 impl PairedRuns {
-    /// Adds the outcomes of `seed` in the old and in the new build.
+    /// Adds a seed that has passed, with its outcomes in the old and in the new build.
     pub fn add_pair(&mut self, seed: u64, outcomes @ [old, new]: [&Outcome; 2]) {
         let totals = &mut self.totals;
         totals.compared_seed_count += 1;
@@ -103,7 +109,7 @@ impl PairedRuns {
         totals.fault_count += old.fault_count;
         totals.unfired_fault_count.old += old.unfired_fault_count;
         totals.unfired_fault_count.new += new.unfired_fault_count;
-        totals.seeds_with_fewer_faults.extend((new.unfired_fault_count > old.unfired_fault_count).then_some(seed));
+        totals.seeds_with_unequal_faults.extend((new.unfired_fault_count != old.unfired_fault_count).then_some(seed));
         for (side, outcome) in outcomes.into_iter().enumerate() {
             for (name, distribution) in &outcome.values {
                 self.values.entry(name.clone()).or_default().entry(seed).or_default()[side] =
@@ -114,13 +120,9 @@ impl PairedRuns {
     }
 
     /// Computes the changes, and checks `limits`.
-    pub fn create_report(
-        self,
-        test: &str,
-        build_id: PerBuild<BuildId>,
-        failed_runs: PerBuild<Vec<FailedRun>>,
-        limits: &[Limit],
-    ) -> ComparisonReport {
+    pub fn create_report(mut self, test: &str, build_id: PerBuild<BuildId>, limits: &[Limit]) -> ComparisonReport {
+        self.failed_runs.old.sort_by_key(|run| run.seed);
+        self.failed_runs.new.sort_by_key(|run| run.seed);
         let level = SIGNIFICANCE_LEVEL / ((STATISTICS.len() + 1) * self.values.len()) as f64;
         let values = Vec::from_iter(self.values.into_iter().map(|(name, pairs)| {
             let mut pairs = Vec::from_iter(pairs.into_values());
@@ -146,7 +148,8 @@ impl PairedRuns {
             build_id,
             confidence_level: 1.0 - SIGNIFICANCE_LEVEL,
             totals: self.totals,
-            failed_runs,
+            failed_runs: self.failed_runs,
+            rejection_message: self.rejection_message,
             limits: limits.iter().map(|limit| limit.check_values(&values)).collect(),
             values,
         }

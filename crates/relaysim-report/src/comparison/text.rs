@@ -31,15 +31,21 @@ impl Display for ComparisonReport {
                 )?;
             }
         }
-        if let Some(first_seed) = totals.seeds_with_fewer_faults.first() {
+        if let Some(first_seed) = totals.seeds_with_unequal_faults.first() {
             writeln!(
                 formatter,
-                "  warning: fewer faults fired in the new build in {}, such as seed {first_seed}. Of {} faults, {} never \
-                 fired there, and {} in the old build",
-                format_seed_count(totals.seeds_with_fewer_faults.len() as u64),
+                "  warning: the builds fired different numbers of faults in {}, such as seed {first_seed}. Of {} faults, \
+                 {} never fired in the new build, and {} in the old one",
+                format_seed_count(totals.seeds_with_unequal_faults.len() as u64),
                 totals.fault_count,
                 totals.unfired_fault_count.new,
                 totals.unfired_fault_count.old
+            )?;
+        }
+        if let Some(message) = &self.rejection_message {
+            writeln!(
+                formatter,
+                "  note: the old build drew all faults, because it rejects those of the new one: {message}"
             )?;
         }
         match &self.values[..] {

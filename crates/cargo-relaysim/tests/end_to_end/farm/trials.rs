@@ -44,11 +44,11 @@ fn shrink_on_a_farm_with_a_lost_worker_has_the_local_result() {
     assert_eq!(farm.list_campaigns(), campaigns);
 }
 
-/// Writes the builds `0`, `1` and `2`, which have those revisions.
+/// Writes the builds `0` to `3`, which have those revisions.
 fn write_revisions(farm: &Farm) {
     let (mut build, text) = (fs::read(&farm.executable_path).unwrap(), b"revision of the build: 0");
     let position = build.windows(text.len()).position(|window| window == text).unwrap() + text.len() - 1;
-    for name in ["0", "1", "2"] {
+    for name in ["0", "1", "2", "3"] {
         build[position] = name.as_bytes()[0];
         fs::write(farm.get_path(name), &build).unwrap();
         fs::set_permissions(farm.get_path(name), fs::Permissions::from_mode(0o755)).unwrap();
@@ -75,7 +75,10 @@ fn compare_gives_both_builds_the_same_faults_here_and_on_a_farm() {
     run_compare(&["--new=./1", "--max-increase=stop_ms.p90=5%"])
         .assert_exit_code(2)
         .assert_contains("no compared seed has");
-    run_compare(&["--new=./1", "--max-increase=start_ms.p90=5%", "--parameter=failure_period=1"]).assert_exit_code(1);
+    run_compare(&["--new=./3"])
+        .assert_exit_code(0)
+        .assert_contains("16 seeds")
+        .assert_contains("the old build drew all");
     run_compare(&["--new=./missing"]).assert_exit_code(2).assert_contains("--new ./missing");
 
     let _coordinator = farm.start_server(0, &["coordinator"]);
@@ -83,7 +86,7 @@ fn compare_gives_both_builds_the_same_faults_here_and_on_a_farm() {
     let [farm_report, local_report] = [&format!("--farm=http://{}", farm.addresses[0]), "--jobs=2"].map(|option| {
         run_compare(&["--new=./2", option])
             .assert_exit_code(2)
-            .assert_contains("with the faults that the old build drew");
+            .assert_contains("with the faults that the other build drew");
         let output = run_compare(&["--new=./1", "--parameter=failure_period=10", "--message-format=json", option]);
         serde_json::from_str::<Value>(&output.assert_exit_code(1).stdout).unwrap()
     });
@@ -91,6 +94,16 @@ fn compare_gives_both_builds_the_same_faults_here_and_on_a_farm() {
     let count = &farm_report["values"][0]["changes"]["count"];
     assert!(farm_report["compared_seed_count"] == 14 && count["old"].as_f64() > Some(1.0), "{farm_report}");
     assert_eq!(count["old"], count["new"]);
+    let has_pause = |seed: u64| {
+        let seeds = format!("--seeds={seed}");
+        let arguments = ["compare", "periodic", "--old=./0", "--new=./1", &seeds, "--message-format=json"];
+        let output = farm
+            .run_relaysim(&[&arguments[..], &["--parameter=has_faults=true", "--parameter=failure_period=1"]].concat());
+        let report: Value = serde_json::from_str(&output.stdout).unwrap();
+        let bundle = relaysim_runner::read_bundle(report["failed_runs"]["old"][0]["bundle"].as_str().unwrap().as_ref());
+        bundle.unwrap().summary.schedule.faults[0].fault.kind == relaysim_format::FaultKind::Pause
+    };
+    assert_eq!([9002, 9003].map(has_pause), [false, true], "the builds draw the faults in turn");
     let bundle = farm_report["failed_runs"]["new"][1]["bundle"].as_str().unwrap();
     farm.run_relaysim(&["replay", bundle]).assert_exit_code(0).assert_contains("9010 is unlucky");
 }

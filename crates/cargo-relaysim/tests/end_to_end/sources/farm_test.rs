@@ -21,7 +21,11 @@ fn periodic(sim: &mut relaysim::Sim) {
             relaysim::record_value("start_ms", (100 + seed) as f64 * (1.0 + 0.1 * f64::from(revision)));
             std::future::pending::<std::io::Result<()>>()
         });
-        // Revision 1 would draw no restart.
+        if revision == 3 {
+            sim.add_host("added", std::future::pending::<std::io::Result<()>>);
+            sim.schedule_fault(Duration::ZERO, relaysim::Fault::isolate("added", Duration::from_secs(1)));
+        }
+        // Revision 1 draws no restart.
         let fault_type = if revision == 1 { relaysim::FaultType::Pause } else { relaysim::FaultType::Restart };
         let profile = relaysim::FaultProfile::new(name).only([fault_type]);
         sim.generate_faults(profile.window(Duration::from_secs(1)..=Duration::from_secs(50)));
