@@ -16,8 +16,13 @@ pub(super) fn parse_integer(bytes: &[u8]) -> Option<i64> {
     str::from_utf8(bytes).ok()?.parse().ok().filter(|value: &i64| value.to_string().as_bytes() == bytes)
 }
 
-pub(super) fn parse_float(bytes: &[u8]) -> Option<f64> {
-    str::from_utf8(bytes).ok()?.parse().ok().filter(|value: &f64| !value.is_nan())
+/// Redis uses C's `strtod`, whose hexadecimal numbers are not simulated.
+pub(super) fn parse_float(bytes: &[u8]) -> CommandResult<Option<f64>> {
+    let text = String::from_utf8_lossy(bytes);
+    if matches!(text.trim_start_matches(['+', '-']).as_bytes(), [b'0', b'x' | b'X', ..]) {
+        return Err(CommandError::Unsupported(format!("the hexadecimal number {text}")));
+    }
+    Ok(text.parse().ok().filter(|value: &f64| !value.is_nan()))
 }
 
 pub(super) fn create_arity_error(command: &str) -> CommandError {
@@ -51,7 +56,12 @@ impl<'a> Arguments<'a> {
     }
 
     pub fn take_float(&mut self) -> CommandResult<f64> {
-        Ok(parse_float(self.take_bytes()?).ok_or("value is not a valid float")?)
+        let bytes = self.take_bytes()?;
+        let mut significand = bytes.iter().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
+        // Such a number is zero or infinite only after an underflow or an overflow.
+        let has_nonzero_digit = significand.any(|byte| (b'1'..=b'9').contains(byte));
+        let value = parse_float(bytes)?.filter(|value| !has_nonzero_digit || value.is_finite() && *value != 0.0);
+        Ok(value.ok_or("value is not a valid float")?)
     }
 
     /// Returns the next argument in lower case.

@@ -12,6 +12,10 @@ use ordered_float::OrderedFloat;
 use super::notifications::{EventClass, KeyEvent};
 use super::reply::{CommandError, CommandResult};
 
+/// The defaults of `zset-max-listpack-entries` and `zset-max-listpack-value`.
+const MAX_LISTPACK_LENGTH: usize = 128;
+const MAX_LISTPACK_MEMBER_LENGTH: usize = 64;
+
 pub(super) type Hash = IndexMap<Bytes, Bytes>;
 pub(super) type Set = IndexSet<Bytes>;
 
@@ -19,6 +23,8 @@ pub(super) type Set = IndexSet<Bytes>;
 pub(super) struct SortedSet {
     scores: BTreeMap<Bytes, f64>,
     order: BTreeSet<(OrderedFloat<f64>, Bytes)>,
+    /// Whether Redis would have converted the set from a listpack, which stores -0 as 0.
+    is_skiplist: bool,
 }
 
 impl SortedSet {
@@ -32,6 +38,8 @@ impl SortedSet {
 
     pub fn insert(&mut self, member: &Bytes, score: f64) {
         self.remove(member);
+        self.is_skiplist |= self.len() >= MAX_LISTPACK_LENGTH || member.len() > MAX_LISTPACK_MEMBER_LENGTH;
+        let score = if self.is_skiplist { score } else { score + 0.0 };
         self.scores.insert(member.clone(), score);
         self.order.insert((score.into(), member.clone()));
     }

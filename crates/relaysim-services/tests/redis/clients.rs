@@ -146,6 +146,7 @@ async fn request_that_is_not_simulated_ends_the_server() {
         for (request, expected) in [
             ("EVAL script 0", "the command EVAL"),
             ("ZRANGE key a b bylex", "ZRANGE with BYLEX"),
+            ("ZADD key 0x10 a", "the hexadecimal number 0x10"),
             ("MULTI\nCLIENT TRACKING on\nEXEC", "CLIENT with TRACKING"),
             ("*1\r\n:1\r", "a request with an element that is no bulk string"),
         ] {

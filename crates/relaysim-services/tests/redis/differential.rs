@@ -31,7 +31,8 @@ const DATA_TEMPLATES: &str = "
     ZRANGE key bound bound BYSCORE REV? LIMIT+integer+integer? WITHSCORES?; ZCOUNT|ZREMRANGEBYSCORE key bound bound
     ZRANGEBYSCORE|ZREVRANGEBYSCORE key bound bound WITHSCORES? LIMIT+integer+integer?; ZREMRANGEBYRANK key integer integer
     ZPOPMIN|ZPOPMAX key 0|1|2|-1|x?; ZSCAN key 0 MATCH+pattern?
-    MULTI; EXEC; EXEC; EXEC; DISCARD; WATCH key key?; UNWATCH; GET|HSET|EXEC|PING key+key+key?; SELECT 0|0|0|1|16|x
+    ZADD large score long|value; ZINCRBY large score value; ZRANGE large 0 -1 WITHSCORES; DEL large
+    MULTI; EXEC; EXEC; EXEC; DISCARD; WATCH key key?; UNWATCH; GET|HSET|EXEC|PING key+key+key?; SELECT 0|0|0|1|16|x|4294967296
     PING|ECHO value; PUBLISH key value; PUBSUB NUMPAT|CHANNELS+pattern|NUMSUB+key; FLUSHDB|FLUSHALL?? ASYNC?
     CLIENT GETNAME|SETNAME+value; CONFIG GET notify-keyspace-events; AUTH default? secret";
 const SUBSCRIBER_TEMPLATES: &str = "
@@ -40,9 +41,10 @@ const SUBSCRIBER_TEMPLATES: &str = "
 const VALUES: &[(&str, &str)] = &[
     ("key", "a|b|c|d|ab|a-"),
     ("value", "x|y|z|1|2|-3|10|07||9223372036854775807"),
+    ("long", "a-member-of-more-than-64-bytes-gives-its-sorted-set-another-encoding"),
     ("integer", "0|0|1|1|2|5|-1|-1|-2|-9|x|9223372036854775807|-9223372036854775808"),
-    ("score", "0|1|1|2|-1|1.5|0.1|0.2|inf|-inf|1e17|1.25e19|1e30|1e-5|1.5e-7|1e-9|123456.789e-9|nan|x"),
-    ("bound", "0|1|(1|2|(2|-1|-inf|inf|(inf|x"),
+    ("score", "0|1|1|2|-1|1.5|0.1|0.2|inf|-inf|1e17|1.25e19|1e30|1e-5|1.5e-7|1e-9|123456.789e-9|nan|x|-0|-0|1e400|1e-400|0e9|| 1"),
+    ("bound", "0|1|(1|2|(2|-1|-inf|inf|(inf|x|(|| 1|1e400|(1e-400"),
     ("deadline", "4000000000000|4000000000499|4000000000500|5000000000000|1|0|x|9223372036854775807"),
     ("pattern", "*|a*|?|[ab]|[^a]*|[a-c]*|[c-a]|*b|a\\-|a[-]|[a|**?|[x-z0-9]|\\"),
     ("channel", "a*|?|[ab]|*b"),

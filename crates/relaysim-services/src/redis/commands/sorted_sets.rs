@@ -54,13 +54,13 @@ fn add_members(database: &mut Database, mut arguments: Arguments) -> CommandResu
         let (old_length, mut change_count, mut last_score) = (set.len(), 0, None);
         for ([_, member], operand) in pairs.iter().zip(scores) {
             let old_score = set.get_score(member);
-            // Adding 0 also turns -0 into 0, as Redis stores it.
-            let score = operand + old_score.filter(|_| is_increment).unwrap_or(0.0);
+            let score = old_score.filter(|_| is_increment).map_or(operand, |old_score| old_score + operand);
             match old_score {
                 None if only_updates => continue,
                 Some(_) if only_adds => continue,
                 _ if score.is_nan() => return reject("resulting score is not a number (NaN)"),
                 Some(old_score) if only_raises && score <= old_score || only_lowers && score >= old_score => continue,
+                Some(old_score) if score == old_score => {}
                 _ => set.insert(member, score),
             }
             change_count += usize::from(old_score != Some(score));
@@ -107,9 +107,12 @@ impl Range {
             return Ok(Self::Ranks(arguments.take_integer()?, arguments.take_integer()?));
         }
         let mut take_bound = || -> CommandResult<_> {
+            // Unlike a score, a bound can be empty, start with spaces, underflow and overflow.
+            let parse_bound =
+                |text: &[u8]| if text.is_empty() { Ok(Some(0.0)) } else { parse_float(text.trim_ascii_start()) };
             let bound = match &arguments.take_bytes()?[..] {
-                [b'(', score @ ..] => parse_float(score).map(Bound::Excluded),
-                score => parse_float(score).map(Bound::Included),
+                [b'(', score @ ..] => parse_bound(score)?.map(Bound::Excluded),
+                score => parse_bound(score)?.map(Bound::Included),
             };
             Ok(bound.ok_or("min or max is not a float")?)
         };

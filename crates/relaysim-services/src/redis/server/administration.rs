@@ -148,7 +148,9 @@ impl Server {
     }
 
     fn select_database(&mut self, id: ClientId, mut arguments: Arguments) -> CommandResult {
-        let index = usize::try_from(arguments.take_integer()?).ok().filter(|&index| index < DATABASE_COUNT);
+        let index = i32::try_from(arguments.take_integer()?)
+            .or(Err("value is out of range, value must between -2147483648 and 2147483647"))?;
+        let index = usize::try_from(index).ok().filter(|&index| index < DATABASE_COUNT);
         self.get_client(id).database_index = index.ok_or("DB index is out of range")?;
         Ok(OK)
     }
