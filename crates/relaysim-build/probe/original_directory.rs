@@ -10,20 +10,29 @@ use crate::{create_command, find_output_path, find_value};
 
 /// The file name of a build script whose place a copy of this program has taken.
 const SCRIPT_FILE_NAME: &str = "original-build-script";
+/// `src/generated_package.rs` describes these.
+const ORIGINAL_FILE_NAME: &str = "relaysim-original";
+const COPY_VERSION_SUFFIX: &str = "relaysim-copy-";
 
 fn get_mirror_root() -> Option<PathBuf> {
     env::var_os("RELAYSIM_MIRROR_DIRECTORY").map(PathBuf::from)
 }
 
-/// Returns `None` unless the current package is in the mirror.
+/// Returns `None` unless the current package is in the mirror, or the copy of one that a release has.
 fn find_original_directory() -> Option<PathBuf> {
     let directory = PathBuf::from(env::var_os("CARGO_MANIFEST_DIR")?);
-    Some(Path::new("/").join(directory.strip_prefix(get_mirror_root()?).ok()?))
+    match directory.strip_prefix(get_mirror_root()?) {
+        Ok(path) => Some(Path::new("/").join(path)),
+        Err(_) => fs::read_to_string(directory.join(ORIGINAL_FILE_NAME)).ok().map(PathBuf::from),
+    }
 }
 
 pub fn set_manifest_variables(command: &mut Command) {
     if let Some(directory) = find_original_directory() {
         command.env("CARGO_MANIFEST_PATH", directory.join("Cargo.toml")).env("CARGO_MANIFEST_DIR", directory);
+    }
+    if let Some((version, _)) = env::var("CARGO_PKG_VERSION").unwrap_or_default().split_once(COPY_VERSION_SUFFIX) {
+        command.env("CARGO_PKG_VERSION", version.trim_end_matches(['+', '.']));
     }
 }
 

@@ -61,7 +61,14 @@ pub fn list_library_programs(arguments: &[OsString]) -> Vec<Program> {
 
 /// Compiles the library of `arguments` and then `programs`, whose inputs cargo then tracks as the library's.
 pub fn compile_with_programs(arguments: &[OsString], programs: &[Program]) -> io::Result<ExitCode> {
-    if !create_command(arguments).status()?.success() {
+    // The library of a dependency can have the allocator, which only the mirror's files lack.
+    let mirror_root = env::var("RELAYSIM_MIRROR_DIRECTORY").unwrap_or_default();
+    let library_arguments = Vec::from_iter(arguments.iter().map(|argument| {
+        let path = argument.to_str().filter(|path| path.starts_with('/') && path.ends_with(".rs"));
+        let mirrored_path = path.map(|path| format!("{mirror_root}{path}")).filter(|path| Path::new(path).exists());
+        mirrored_path.map_or_else(|| argument.clone(), OsString::from)
+    }));
+    if !create_command(&library_arguments).status()?.success() {
         return Ok(ExitCode::FAILURE);
     }
     let get_dependency_path =

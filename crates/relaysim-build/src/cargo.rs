@@ -15,6 +15,13 @@ use crate::mirror::Mirror;
 use crate::toolchain::Toolchain;
 use crate::workspace::get_directory;
 
+/// Returns a cargo command with the user's global options.
+pub(crate) fn create_bare_command(options: &BuildOptions, subcommand: &str) -> Command {
+    let mut command = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
+    command.arg(subcommand).args(options.format_global_arguments());
+    command
+}
+
 /// Returns a cargo command with the user's global options that writes to `output_directory`.
 ///
 /// It keeps the current directory, from which cargo and rustup find the user's configuration.
@@ -24,8 +31,8 @@ pub(crate) fn create_cargo_command(
     manifest_path: &Path,
     output_directory: &Path,
 ) -> Command {
-    let mut command = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
-    command.arg(subcommand).arg("--manifest-path").arg(manifest_path).args(options.format_global_arguments());
+    let mut command = create_bare_command(options, subcommand);
+    command.arg("--manifest-path").arg(manifest_path);
     // Test executables are intermediate artifacts, and the build lock does not cover the user's `build.build-dir`.
     command.env("CARGO_TARGET_DIR", output_directory).env("CARGO_BUILD_BUILD_DIR", output_directory);
     // aws-lc, the default provider of rustls, would otherwise seed itself from the CPU's timestamp counter.

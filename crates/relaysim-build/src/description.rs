@@ -42,7 +42,8 @@ pub(crate) fn list_features(
     let packages = graph
         .packages
         .iter()
-        .filter(|package| package.source.is_none() && user_packages.contains(package.name.as_str()));
+        .filter(|package| package.source.is_none() && user_packages.contains(package.name.as_str()))
+        .filter(|package| crate::generated_package::find_original_directory(package).is_none());
     let features = packages.map(|package| (package.name.to_string(), tree.list_features(package)));
     features.filter(|(_, features)| !features.is_empty()).collect()
 }
@@ -60,8 +61,13 @@ pub(crate) fn list_source_roots(
     for package in &graph.packages {
         let manifest_path = mirror.restore_paths(package.manifest_path.as_str());
         let directory = Path::new(&manifest_path).parent().expect("a manifest path has a parent");
+        let original_directory = crate::generated_package::find_original_directory(package);
+        let directory = original_directory.map_or(directory, Path::new);
         let directory = directory.strip_prefix(workspace_root).unwrap_or(directory);
-        if package.source.is_none() && user_packages.contains(package.name.as_str()) && !directory.starts_with("vendor")
+        if package.source.is_none()
+            && original_directory.is_none()
+            && user_packages.contains(package.name.as_str())
+            && !directory.starts_with("vendor")
         {
             roots.user_roots.insert(directory.into());
         } else {

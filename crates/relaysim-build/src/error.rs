@@ -19,7 +19,8 @@ pub enum BuildError {
     #[error("cannot parse {path}: {cause}")]
     InvalidManifest { path: PathBuf, cause: Box<toml::de::Error> },
     #[error(
-        "{path}: [package.metadata.relaysim] has `{setting}`; expected `dynamic-linking = true` or `programs = [\"NAME\"]`"
+        "{path}: [package.metadata.relaysim] has `{setting}`; expected `dynamic-linking = true`, `programs = [\"NAME\"]`, or \
+         `releases.KEY` with `version = \"1.2.3\"`, `path`, or `git` and either `rev` or `tag`"
     )]
     InvalidSetting { path: PathBuf, setting: String },
     #[error("package `{package}` lists `{name}` in [package.metadata.relaysim] programs, but {cause}")]

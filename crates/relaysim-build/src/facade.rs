@@ -70,6 +70,10 @@ impl Facade {
     }
 }
 
+pub(crate) fn has_facade(package: &Package) -> bool {
+    FACADES.iter().any(|facade| facade.replaces(package))
+}
+
 /// A generated replacement, and the sources in which it replaces the original.
 pub(crate) struct Patch {
     facade: &'static Facade,
@@ -254,9 +258,7 @@ fn generate_with_edits(
     log_overlay::write_edited_files(original, edits, &source_directory, &merged_directory)?;
     filesystem::link_missing_entries(&source_directory, &merged_directory, |_| true)?;
     package.set_path("lib", "path", &merged_directory.join("lib.rs"));
-    if original.targets.iter().any(|target| target.is_proc_macro()) {
-        package.insert_value(&["lib"], "proc-macro", true);
-    } else {
+    if !original.targets.iter().any(|target| target.is_proc_macro()) {
         package.copy_dependency("relaysim-log", find_simulator_dependency(graph, "relaysim-log")?);
     }
     let directory = package.directory.clone();

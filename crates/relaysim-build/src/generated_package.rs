@@ -13,6 +13,16 @@ use crate::filesystem::write_if_changed;
 use crate::manifest::{MANIFEST_FILE, get_or_insert_table};
 use crate::reference_tree::iterate_nodes;
 
+/// Precedes a number in the build metadata of a copy's version. `probe/original_directory.rs` removes both.
+pub(crate) const COPY_VERSION_SUFFIX: &str = "relaysim-copy-";
+/// The key of a copy's `[package.metadata]`, and the name of its file, that have the directory of the original.
+pub(crate) const ORIGINAL_KEY: &str = "relaysim-original";
+
+/// Returns the directory of the original if `package` is the result of [`GeneratedPackage::stand_for`].
+pub(crate) fn find_original_directory(package: &Package) -> Option<&str> {
+    package.metadata[ORIGINAL_KEY].as_str()
+}
+
 pub(crate) struct GeneratedPackage {
     pub name: String,
     pub directory: PathBuf,
@@ -35,18 +45,64 @@ impl GeneratedPackage {
     /// Returns `template` under another name: its library, build script, features and non-development dependencies.
     /// Each dependency is pinned to its version in `graph`, because the lock file has no entry for the new package.
     pub fn copy_from(graph: &Metadata, parent: &Path, name: String, template: &Package) -> Self {
+        let node = iterate_nodes(graph).filter(|node| node.id == template.id);
+        let resolved_packages = Vec::from_iter(node.flat_map(|node| &node.dependencies).map(|id| &graph[id]));
+        Self::copy_and_pin(parent, name, template, &resolved_packages)
+    }
+
+    /// Returns a package that takes the place of `template`, which can lack dependencies that its features name.
+    pub fn stand_for(parent: &Path, template: &Package) -> Self {
+        let mut package = Self::copy_and_pin(parent, template.name.to_string(), template, &[]);
+        let is_declared = |key: &str, must_be_optional: bool| {
+            let mut dependencies = template.dependencies.iter().filter(|entry| entry.optional || !must_be_optional);
+            dependencies.any(|entry| entry.rename.as_ref().unwrap_or(&entry.name) == key)
+        };
+        for values in package.features.values_mut() {
+            *values = Vec::from_iter(values.iter().filter_map(|value| {
+                match (value.strip_prefix("dep:"), value.split_once('/')) {
+                    (Some(key), _) => is_declared(key, true).then(|| value.clone()),
+                    (_, Some((key, _))) if is_declared(key.trim_end_matches('?'), true) => Some(value.clone()),
+                    (_, Some((key, _))) => {
+                        is_declared(key.trim_end_matches('?'), false).then(|| value.replacen('?', "", 1))
+                    }
+                    _ => Some(value.clone()),
+                }
+            }));
+        }
+        let Package { description, homepage, repository, license, links, .. } = template;
+        let keys = ["description", "homepage", "repository", "license", "links"];
+        for (key, value) in keys.into_iter().zip([description, homepage, repository, license, links]) {
+            value.iter().for_each(|value| package.insert_value(&["package"], key, value.as_str()));
+        }
+        package.insert_value(&["package"], "authors", template.authors.clone());
+        get_or_insert_table(&mut package.manifest, &["package"]).entry("build").or_insert(false.into());
+        for key in ["autobins", "autoexamples", "autotests", "autobenches"] {
+            package.insert_value(&["package"], key, false);
+        }
+        let original_directory = crate::workspace::get_directory(template).display().to_string();
+        package.insert_value(&["package", "metadata"], ORIGINAL_KEY, original_directory);
+        package
+    }
+
+    /// Makes cargo build the dependencies of a package that has only binaries.
+    pub fn add_empty_library(&mut self) -> Result<(), BuildError> {
+        let path = self.directory.join("relaysim_empty_library.rs");
+        self.set_path("lib", "path", &path);
+        write_if_changed(&path, "\n")
+    }
+
+    fn copy_and_pin(parent: &Path, name: String, template: &Package, resolved_packages: &[&Package]) -> Self {
         let mut package = Self::new(parent, name, template);
         package.features = template.features.clone();
         for target in &template.targets {
             if target.is_custom_build() {
                 package.set_path("package", "build", target.src_path.as_std_path());
-            } else if target.is_lib() {
+            } else if target.is_lib() || target.is_rlib() || target.is_proc_macro() {
+                package.insert_value(&["lib"], "proc-macro", target.is_proc_macro());
                 package.set_path("lib", "path", target.src_path.as_std_path());
                 package.insert_value(&["lib"], "name", target.name.as_str());
             }
         }
-        let node = iterate_nodes(graph).filter(|node| node.id == template.id);
-        let resolved_packages = Vec::from_iter(node.flat_map(|node| &node.dependencies).map(|id| &graph[id]));
         for dependency in &template.dependencies {
             let section = match dependency.kind {
                 DependencyKind::Normal => "dependencies",
@@ -141,6 +197,8 @@ fn format_dependency(dependency: &Dependency) -> Table {
     let git_source = dependency.source.as_ref().and_then(|source| source.repr.strip_prefix("git+"));
     if let Some(path) = &dependency.path {
         entry.insert("path".into(), path.as_str().into());
+        // `*` does not match a pre-release.
+        entry.retain(|key, _| key != "version" || !dependency.req.comparators.is_empty());
     } else if let Some(source) = git_source.and_then(|source| source.split('#').next()) {
         // The query is `branch=`, `tag=` or `rev=`.
         let (url, query) = source.split_once('?').unwrap_or((source, ""));

@@ -1,4 +1,4 @@
-//! Disables a workspace's `#[global_allocator]` in the mirror, because a run needs the guard's allocator.
+//! Disables the `#[global_allocator]` of a member or of a program's package in the mirror, because a run needs the guard's allocator.
 //!
 //! A wrapper of `System`, such as one that counts, is registered with the guard instead, which calls it. So is a wrapper
 //! of an allocator that `probe/source_edits.rs` redirects to `System`.
@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use cargo_metadata::Metadata;
 use syn::spanned::Spanned;
@@ -28,13 +28,23 @@ const IMPL_PREFIX: &str = "GlobalAlloc for ";
 const INNER_TYPES: [&str; 4] = ["System", "Jemalloc", "MiMalloc", "SnMalloc"];
 const INNER_CRATES: [&str; 4] = ["tikv_jemallocator", "jemallocator", "mimalloc", "snmalloc_rs"];
 
-/// Replaces each member's source files that declare an allocator, or all if [iterations](iteration_counts) are counted,
+/// Applies [`rewrite_files`] to the members.
+pub(crate) fn rewrite_sources(mirror: &Mirror, workspace: &Metadata, copy_directory: &Path) -> Result<(), BuildError> {
+    let paths = BTreeSet::from_iter(workspace.packages.iter().flat_map(list_source_files));
+    rewrite_files(mirror, &paths, workspace.workspace_root.as_std_path(), copy_directory)
+}
+
+/// Replaces the files among `paths` that declare an allocator, or all if [iterations](iteration_counts) are counted,
 /// with rewritten copies in `copy_directory`.
 ///
 /// A copy changes only between builds, and has the time of that change. With the original's time, a file that is saved
 /// during a build would appear older than the artifact. For the same reason, a file that had a copy keeps having one.
-pub(crate) fn rewrite_sources(mirror: &Mirror, workspace: &Metadata, copy_directory: &Path) -> Result<(), BuildError> {
-    let paths = BTreeSet::from_iter(workspace.packages.iter().flat_map(list_source_files));
+pub(crate) fn rewrite_files(
+    mirror: &Mirror,
+    paths: &BTreeSet<PathBuf>,
+    workspace_root: &Path,
+    copy_directory: &Path,
+) -> Result<(), BuildError> {
     // The compiler reports a source file that is unreadable.
     let sources = Vec::from_iter(paths.iter().filter_map(|path| Some((path, fs::read_to_string(path).ok()?))));
     let wrapper_sources = sources.iter().map(|(_, source)| source.as_str());
@@ -53,7 +63,7 @@ pub(crate) fn rewrite_sources(mirror: &Mirror, workspace: &Metadata, copy_direct
             let registered_source = register_wrappers(source, &wrapper_sources);
             let rewritten_source = rewrite_source(&registered_source);
             if rewritten_source != *source && registered_source == *source {
-                let path = path.strip_prefix(&workspace.workspace_root).unwrap_or(path).display();
+                let path = path.strip_prefix(workspace_root).unwrap_or(path).display();
                 let _ = writeln!(
                     io::stderr(),
                     "note: runs use relaysim's allocator instead of the #[{ATTRIBUTE}] in {path}"

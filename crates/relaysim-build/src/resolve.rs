@@ -113,10 +113,19 @@ impl Resolver<'_> {
     }
 }
 
-/// Returns the name, version and source of each package in `lock` that has a source.
-fn list_remote_packages(lock: &str) -> BTreeSet<Vec<String>> {
-    let table: toml::Table = lock.parse().unwrap_or_default();
-    let packages = table.get("package").and_then(toml::Value::as_array).into_iter().flatten();
-    let keys = ["name", "version", "source"];
-    packages.filter_map(|package| keys.iter().map(|key| Some(package.get(key)?.to_string())).collect()).collect()
+#[derive(PartialEq, Eq, PartialOrd, Ord, serde::Deserialize)]
+pub(crate) struct LockedPackage {
+    pub name: String,
+    pub version: String,
+    pub source: Option<String>,
+}
+
+/// Returns no package if `lock` is invalid.
+pub(crate) fn parse_lock(lock: &str) -> Vec<LockedPackage> {
+    let packages = lock.parse::<toml::Table>().ok().and_then(|mut table| table.remove("package")?.try_into().ok());
+    packages.unwrap_or_default()
+}
+
+fn list_remote_packages(lock: &str) -> BTreeSet<LockedPackage> {
+    parse_lock(lock).into_iter().filter(|package| package.source.is_some()).collect()
 }

@@ -12,6 +12,7 @@ use crate::facade::Patch;
 use crate::manifest::read_manifest;
 use crate::mirror::Mirror;
 use crate::profile_overrides::read_profile_overrides;
+use crate::programs::releases::generate_releases;
 use crate::programs::{Program, ProgramPlanner};
 use crate::reference_tree::{self, ReferenceTree};
 use crate::resolve::Resolver;
@@ -136,6 +137,7 @@ impl<'a> ShadowBuild<'a> {
         self.cargo.toolchain.wrapper_variables.extend(variables);
 
         programs.retain(|program| targets.iter().any(|target| program.is_listed_by(&target.package)));
+        crate::programs::locked_versions::report_version_differences(&programs, &original_graph);
         let artifacts =
             compile::compile_tests(&self.cargo, &manifest_path, self.patch_config, self.facade_directory, &programs)?;
         tree.verify_features(&artifacts, [&original_graph, &patched_graph], &patches)?;
@@ -189,7 +191,9 @@ impl<'a> ShadowBuild<'a> {
                 !ReferenceTree::query_cargo(&self.cargo, manifest_path)?.is_covered_by(&graph);
         }
         let (graph, directory) = (resolver.resolve_original()?, &self.state_directory.join("programs"));
-        let programs = ProgramPlanner { mirror: self.cargo.mirror, graph: &graph, directory }.add_programs()?;
+        let releases = &generate_releases(&self.cargo, &graph, &self.facade_directory.join("releases"))?;
+        let programs =
+            ProgramPlanner { mirror: self.cargo.mirror, graph: &graph, directory, releases }.add_programs()?;
         let original_graph = if programs.is_empty() { graph } else { resolver.resolve_with_programs()? };
         let tree = ReferenceTree::query_cargo(&self.cargo, manifest_path)?;
         let packages = workspace::select_packages(self.workspace, &tree)?;

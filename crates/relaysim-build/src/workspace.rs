@@ -84,6 +84,7 @@ pub(crate) fn list_user_packages<'a>(graph: &'a Metadata, patches: &[Patch]) -> 
     };
     let local_packages = graph.packages.iter().filter(|package| package.source.is_none());
     local_packages
+        .filter(|package| crate::generated_package::find_original_directory(package).is_none())
         .filter(|package| graph.workspace_members.contains(&package.id) || !is_simulator(&package.name))
         .map(|package| package.name.as_str())
         .collect()

@@ -14,6 +14,16 @@ fn write_release(project: &Project, name: &str) {
     project.write_file("agent/src/release.rs", constant).write_file("release.txt", name);
 }
 
+/// Commits and tags the files of `directory`, and returns the URL of its repository.
+fn commit_directory(project: &Project, directory: &str, tag: &str) -> String {
+    let (path, identity) = (project.root.join(directory), "-c user.name=test -c user.email=test@localhost");
+    for arguments in ["init", "add .", &format!("{identity} commit -m {tag}"), &format!("tag {tag}")] {
+        let mut command = project.create_command("git", &Vec::from_iter(arguments.split(' ')));
+        run_command(command.current_dir(&path)).assert_exit_code(0);
+    }
+    format!("file://{}", path.components().as_path().display()).replace(' ', "%20")
+}
+
 fn create_workspace(project: &Project) {
     let binary = "[[bin]]\nname = 'agent-daemon'\npath = 'src/main.rs'\nrequired-features = ['wire']\n";
     let dependencies = "tokio = { version = '1', features = ['full'] }\nwire = { path = '../wire', optional = true }";
@@ -28,12 +38,9 @@ fn create_workspace(project: &Project) {
     let tool = "fn main() -> ! { assert_eq!(std::env::args().nth(1).unwrap(), programs::NAME); std::process::exit(0) }";
     project.write_file("src/bin/tool.rs", tool).write_file("Cargo.toml", format_package("programs") + WORKSPACE_TABLE);
     write_release(project, "old");
-    for arguments in ["init", "add .", "-c user.name=test -c user.email=test@localhost commit -m old"] {
-        run_command(&mut project.create_command("git", &Vec::from_iter(arguments.split(' ')))).assert_exit_code(0);
-    }
+    let url = commit_directory(project, "", "old");
 
     write_release(project, "new");
-    let url = format!("file://{}", project.root.display()).replace(' ', "%20");
     let dependencies =
         ["agent", "programs"].map(|name| format!("{name}-old = {{ package = {name:?}, git = {url:?} }}\n"));
     let programs = "[package.metadata.relaysim]\nprograms = ['tool', 'agent-daemon', 'agent-old/agent-daemon', 'programs-old/tool']\n";
@@ -84,6 +91,62 @@ fn binaries_run_as_hosts() {
 
     fs::rename(project.root.join("src/bin/tool.rs"), project.root.join("src/bin/other.rs")).unwrap();
     run_upgrade("release=root").assert_exit_code(2).assert_contains("lists `tool`").assert_contains("programs/other");
+}
+
+/// Three locks of `relay` have three commits of `codec`: that of a tag, that of its directory, and the workspace's.
+#[test]
+fn release_has_the_dependencies_of_its_own_lock_file() {
+    let project = Project::new("releases");
+    let commit_codec = |name: &str| {
+        // The build script needs the original manifest, whose comment has the name.
+        let script = r##"fn main() {
+            let manifest = std::fs::read_to_string("Cargo.toml").unwrap();
+            println!("cargo::rustc-env=NAME={}", manifest.split_once("# ").unwrap().1);
+        }"##;
+        let source = r#"pub const NAME: &str = concat!(env!("NAME"), " ", env!("CARGO_PKG_VERSION"));"#;
+        project.write_package("codec", format!("{}[workspace]\n# {name}", format_package("codec")), source);
+        commit_directory(project.write_file("codec/build.rs", script), "codec", name)
+    };
+    let lock_relay = || {
+        let mut command = project.create_command(env!("CARGO"), &["generate-lockfile"]);
+        run_command(command.current_dir(project.root.join("relay"))).assert_exit_code(0)
+    };
+    let codec_url = commit_codec("first");
+    let allocator = "#[global_allocator]\nstatic ALLOCATOR: std::alloc::System = std::alloc::System;\n";
+    let manifest = format!("{}[workspace]\n[dependencies]\ncodec.git = {codec_url:?}", format_package("relay"));
+    let check = "fn main() { assert_eq!(std::env::args().nth(1).unwrap(), relay::NAME) }";
+    project.write_package("relay", manifest, &format!("#[cfg(feature = \"heap\")]\n{allocator}pub use codec::NAME;"));
+    project.write_file("relay/src/main.rs", format!("#[cfg(feature = \"binary-heap\")]\n{allocator}{check}"));
+    project.append_to_file("relay/Cargo.toml", "\n[features]\nheap = []\nbinary-heap = []");
+    lock_relay();
+    let url = commit_directory(&project, "relay", "v1");
+    commit_codec("second");
+    lock_relay();
+    commit_codec("third");
+
+    let tables = format!(
+        "relay = {{ git = {url:?}, features = ['binary-heap'] }}\n[package.metadata.relaysim]\n\
+         programs = ['first/relay', 'second/relay', 'relay/relay']\n\
+         releases.first = {{ package = 'relay', git = {url:?}, tag = 'v1', features = ['heap'] }}\n\
+         releases.second = {{ package = 'relay', path = 'relay' }}\n"
+    );
+    let statements = r#"for (key, name) in [("first", "first"), ("second", "second"), ("relay", "third")] {
+        sim.add_program(key, relaysim::Program::new(format!("{key}/relay")).arg(format!("{name} 0.1.0")));
+    }
+    sim.add_client"#;
+    let test = format_client_test("upgrade", "tokio::time::sleep(std::time::Duration::from_secs(1)).await");
+    project
+        .append_to_file("Cargo.toml", &tables)
+        .write_file("tests/sim.rs", test.replace("sim.add_client", statements));
+    let warning =
+        "the program `relay/relay` gets other crates than its Cargo.lock lists: codec 0.1.0 (from another source)";
+    let output = project.run_campaign(&["--seeds=0"]).assert_passed(1).assert_contains(warning);
+    assert_eq!(output.stderr.matches("warning: the program").count(), 1, "{}", output.stderr);
+
+    fs::remove_file(project.root.join("relay/Cargo.lock")).unwrap();
+    project.run_campaign(&["--seeds=0"]).assert_exit_code(2).assert_contains("no Cargo.lock in or above");
+    project.write_file("Cargo.toml", project.read_file("Cargo.toml").replace("tag = 'v1'", "branch = 'main'"));
+    project.run_campaign(&["--seeds=0"]).assert_exit_code(2).assert_contains("either `rev` or `tag`");
 }
 
 /// Creates the members `relay` and `control`, each with a library and a program. The only test runs `control`.

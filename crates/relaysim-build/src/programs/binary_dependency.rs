@@ -2,18 +2,16 @@
 //!
 //! Cargo downloads and locks a dependency without a library, but neither compiles it nor lists it in its metadata.
 
-use std::env;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use cargo_metadata::{Dependency, Package, Target};
-use walkdir::WalkDir;
 
 use super::ProgramPlanner;
 use crate::filesystem::read_or_empty;
 use crate::generated_package::GeneratedPackage;
-use crate::manifest::{MANIFEST_FILE, read_manifest};
+use crate::manifest::MANIFEST_FILE;
 use crate::reference_tree::iterate_nodes;
-use crate::resolve::LOCK_FILE;
+use crate::resolve::{LOCK_FILE, parse_lock};
 use crate::workspace::{get_directory, read_workspace};
 use crate::{BuildError, BuildOptions};
 
@@ -74,17 +72,10 @@ impl ProgramPlanner<'_> {
     }
 }
 
-/// Returns the directory of the git `dependency`. Cargo names a checkout after a prefix of its commit.
+/// Returns the directory of the git `dependency`.
 fn find_checkout(lock: &str, dependency: &Dependency) -> Option<PathBuf> {
-    let (lock, source) = (lock.parse::<toml::Table>().ok()?, &dependency.source.as_ref()?.repr);
-    let mut sources = lock.get("package")?.as_array()?.iter().filter_map(|package| package.get("source")?.as_str());
+    let (lock, source) = (parse_lock(lock), &dependency.source.as_ref()?.repr);
+    let mut sources = lock.iter().filter_map(|package| package.source.as_ref());
     let commit = sources.find_map(|locked_source| locked_source.strip_prefix(source)?.strip_prefix('#'))?;
-    let cargo_home = env::var_os("CARGO_HOME").map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cargo")))?;
-    let checkouts = WalkDir::new(cargo_home.join("git/checkouts")).min_depth(2).max_depth(2);
-    let mut checkouts = checkouts.sort_by_file_name().into_iter().flatten();
-    let checkout = checkouts.find(|entry| commit.starts_with(&*entry.file_name().to_string_lossy()))?;
-    let read_name = |directory: &Path| read_manifest(directory).ok()?.get("package")?.get("name").cloned();
-    let mut paths =
-        WalkDir::new(checkout.path()).sort_by_file_name().into_iter().flatten().map(|entry| entry.into_path());
-    paths.find(|path| read_name(path) == Some(dependency.name.as_str().into()))
+    super::releases::find_checkout(commit, &dependency.name)
 }

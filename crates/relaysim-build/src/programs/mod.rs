@@ -7,6 +7,8 @@
 mod binary_dependency;
 pub(crate) mod duplicate_symbols;
 pub(crate) mod linked_crates;
+pub(crate) mod locked_versions;
+pub(crate) mod releases;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
@@ -19,17 +21,20 @@ use crate::cargo::Cargo;
 use crate::filesystem::{
     clear_modification_time, copy_modification_time, hash_to_file_name, read_or_empty, write_if_changed,
 };
-use crate::manifest::get_or_insert_table;
+use crate::global_allocator;
+use crate::manifest::{MANIFEST_FILE, get_or_insert_table};
 use crate::mirror::Mirror;
 use crate::profile::PROFILE_NAME;
 use crate::settings::read_settings;
-use crate::workspace::get_directory;
+use crate::workspace::{get_directory, list_source_files};
 
 /// An entry of `programs`. Its packages are those of the mirror.
 pub(crate) struct Program {
     name: String,
     test_package: Package,
     package: Package,
+    /// The original directory of `package`.
+    directory: PathBuf,
     target: Target,
 }
 
@@ -39,6 +44,7 @@ pub(crate) struct ProgramPlanner<'a> {
     pub graph: &'a Metadata,
     /// Holds the generated files between builds.
     pub directory: &'a Path,
+    pub releases: &'a [releases::GeneratedRelease],
 }
 
 fn has_library(package: &Package) -> bool {
@@ -47,15 +53,26 @@ fn has_library(package: &Package) -> bool {
 
 impl ProgramPlanner<'_> {
     pub fn add_programs(&self) -> Result<Vec<Program>, BuildError> {
-        let (mut programs, mut roots) = (Vec::new(), BTreeSet::new());
+        let (mut programs, mut roots, mut dependency_files) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
         for test_package in self.graph.workspace_packages() {
             // Another step reports an invalid table, if its package is selected.
             for name in read_settings(test_package).unwrap_or_default().programs {
                 let program = self.add_program(test_package, name)?;
                 roots.insert(self.get_original_path(program.target.src_path.as_std_path()));
+                if !self.graph.workspace_members.contains(&program.package.id) {
+                    let mut original = program.package.clone();
+                    original.manifest_path = program.directory.join(MANIFEST_FILE).display().to_string().into();
+                    dependency_files.extend(list_source_files(&original).map(|path| self.get_original_path(&path)));
+                }
                 programs.push(program);
             }
         }
+        global_allocator::rewrite_files(
+            self.mirror,
+            &dependency_files,
+            Path::new(""),
+            &self.directory.join("sources"),
+        )?;
         for root in roots {
             let source = read_or_empty(&self.mirror.map_path(&root))? + "\n" + include_str!("entry_point.rs");
             let copy_path = self.directory.join(hash_to_file_name(&root));
@@ -69,22 +86,26 @@ impl ProgramPlanner<'_> {
         path_clean::clean(self.mirror.restore_paths(&path.to_string_lossy()))
     }
 
-    /// `name` is `BINARY`, `MEMBER/BINARY` or `DEPENDENCY/BINARY`.
+    /// `name` is `BINARY`, `MEMBER/BINARY`, `DEPENDENCY/BINARY` or `RELEASE/BINARY`.
     fn add_program(&self, test_package: &Package, name: String) -> Result<Program, BuildError> {
         let create_error =
             |cause| BuildError::InvalidProgram { package: test_package.name.to_string(), name: name.clone(), cause };
         let (key, binary_name) = name.split_once('/').map_or((None, &*name), |(key, binary)| (Some(key), binary));
         let mut dependencies = test_package.dependencies.iter();
         let dependency = dependencies.find(|entry| Some(&**entry.rename.as_ref().unwrap_or(&entry.name)) == key);
-        let packages = match dependency {
-            Some(dependency) => Vec::from_iter(self.find_dependency(test_package, dependency)?),
-            None => {
+        let mut releases = self.releases.iter();
+        let release = releases.find(|release| release.test_package_id == test_package.id && Some(&*release.key) == key);
+        let packages = match (release, dependency) {
+            (Some(release), _) => vec![release.original.clone()],
+            (_, Some(dependency)) => Vec::from_iter(self.find_dependency(test_package, dependency)?),
+            _ => {
                 let members = self.graph.workspace_packages().into_iter();
                 members.filter(|member| key.is_none_or(|key| *member.name == key)).cloned().collect()
             }
         };
         if packages.is_empty() {
-            let cause = "the part before `/` names no member, enabled library dependency, or git or path dependency";
+            let cause =
+                "the part before `/` names no member, release, enabled library dependency, or git or path dependency";
             return Err(create_error(cause.to_owned()));
         }
         let targets = packages.iter().flat_map(|package| package.targets.iter().map(move |target| (package, target)));
@@ -98,13 +119,17 @@ impl ProgramPlanner<'_> {
             [] => return Err(create_error(format!("the binary targets are {:?}", format_names(&others)))),
             _ => return Err(create_error(format!("it is ambiguous; list one of {:?}", format_names(&matches)))),
         };
-        let mut package = package.clone();
-        if self.graph.workspace_members.contains(&package.id) {
+        let (mut package, directory) = (package.clone(), self.get_original_path(get_directory(package)));
+        if let Some(releases::GeneratedRelease { key, settings, copy_directory, .. }) = release {
+            package.manifest_path = copy_directory.join(MANIFEST_FILE).display().to_string().into();
+            let (key, uses_default_features) = (format!("{key}-release"), settings.default_features != Some(false));
+            self.add_dependency(test_package, &key, &package, uses_default_features, &settings.features)?;
+        } else if self.graph.workspace_members.contains(&package.id) {
             self.depend_on_member(test_package, &package, target)?;
         } else if let Some(dependency) = dependency.filter(|_| !has_library(&package)) {
             package = self.replace_binary_dependency(test_package, dependency, package, target)?;
         }
-        Ok(Program { name, test_package: test_package.clone(), package, target: target.clone() })
+        Ok(Program { name, test_package: test_package.clone(), package, directory, target: target.clone() })
     }
 
     /// Writes a file in the mirror of `package`, and returns its path.
@@ -165,6 +190,10 @@ impl Program {
         *self.test_package.name == package_name
     }
 
+    fn get_package_name(&self) -> &str {
+        self.package.name.split(binary_dependency::NAME_SEPARATOR).next().unwrap_or_default()
+    }
+
     fn get_file_suffix(&self) -> String {
         hash_to_file_name((get_directory(&self.package), &self.target.name))
     }
@@ -175,7 +204,7 @@ impl Program {
         let [test_directory, directory, root] =
             [get_directory(&self.test_package), get_directory(&self.package), &root].map(Path::to_string_lossy);
         let file_suffix = self.get_file_suffix();
-        let package_name = self.package.name.split(binary_dependency::NAME_SEPARATOR).next().unwrap_or_default();
+        let package_name = self.get_package_name();
         let (binary_name, features) = (&self.target.name, self.target.required_features.join(","));
         [&*self.name, &test_directory, &directory, package_name, binary_name, &root, &file_suffix, &features].join("\t")
     }
