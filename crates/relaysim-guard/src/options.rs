@@ -1,6 +1,6 @@
 //! What the harness passes to the guard.
 
-use relaysim_format::{ClockReading, DiskRequest, DiskResponse, Failure, FileContext, StaticTable};
+use relaysim_format::{ClockReading, DiskRequest, DiskResponse, Failure, FileContext, InotifyCall, StaticTable};
 use std::time::Duration;
 
 /// The configuration of a guarded run.
@@ -71,6 +71,8 @@ pub struct Hooks {
     pub get_process_index: fn() -> usize,
     /// Serves a system call that manages the descriptor of a simulated socket. On `None` the guard decides.
     pub manage_descriptor: DescriptorHook,
+    /// Returns the result of the system call, or its `errno` value.
+    pub manage_inotify: fn(InotifyCall<'_>) -> Result<usize, std::ffi::c_int>,
     /// Whether other tasks can run while the caller waits. If not, a futex wait fails the run with `deadlock`.
     pub can_wait_on_futex: fn() -> bool,
     /// Returns true when the futex has been woken, or false after `timeout`. `lock_address` differs from `address`

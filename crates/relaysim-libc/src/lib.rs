@@ -32,6 +32,7 @@ mod transfer;
 // An item that this crate defines takes precedence over a glob import of the same name.
 pub use errors::require_virtual_std;
 pub use libc::*;
+pub use local::inotify::manage_inotify;
 pub use local::timer::{timerfd_create, timerfd_gettime, timerfd_settime};
 pub use lookup::getaddrinfo;
 pub use management::manage_descriptor;

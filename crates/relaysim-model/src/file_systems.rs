@@ -83,3 +83,30 @@ pub trait FileSystems: Sync {
     /// Returns the paths that the run has looked for and not found, except those of the system.
     fn list_missing_paths(&self) -> Vec<String>;
 }
+
+/// An operation on a watched inode, or on an entry of a watched directory. It has no padding.
+#[derive(Clone, Copy, Debug)]
+pub struct FileEvent {
+    /// That of the watched inode.
+    pub inode_number: u64,
+    /// inotify's bit of the operation, with `IN_ISDIR`, and with `IN_EXCL_UNLINK` if the file's entry has been removed.
+    pub mask: u32,
+    /// It is equal in the two events of a rename, and 0 in any other.
+    pub cookie: u32,
+    /// The entry's name, followed by zeros. It is empty for the inode itself.
+    pub name: [u8; 256],
+}
+
+/// What the file systems ask of the inotify instances of the current process.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "the fields are the arguments of the system calls")]
+pub enum InotifyCall<'a> {
+    /// `inotify_init1`.
+    Create { flags: i32 },
+    /// `inotify_add_watch`, with the inode number of the path or the `errno` value of its lookup.
+    AddWatch { descriptor: i32, inode_number: Result<u64, i32>, mask: u32 },
+    /// `inotify_rm_watch`.
+    RemoveWatch { descriptor: i32, watch_descriptor: i32 },
+    /// Queues the event in each instance that watches its inode.
+    Report(&'a FileEvent),
+}

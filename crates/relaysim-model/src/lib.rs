@@ -48,7 +48,7 @@ pub use failure::{CheckSubject, Failure, FailureKind, SourceFingerprint, TaskDes
 pub use fault::{Fault, FaultKind, FaultSchedule, FaultType, ScheduledFault};
 pub use fault_interval::FaultInterval;
 pub use fault_statistics::FaultStatistics;
-pub use file_systems::{DiskOperation, DiskRequest, DiskResponse, FileContext, FileSystems};
+pub use file_systems::{DiskOperation, DiskRequest, DiskResponse, FileContext, FileEvent, FileSystems, InotifyCall};
 pub use host_fault::{ClockDirection, Signal};
 pub use host_pattern::{match_host_pattern, normalize_name};
 pub use identifier::{AddressId, Endpoint, HostId, SiteId, TaskId, TraceHash};

@@ -14,7 +14,7 @@ const MAX_ERRNO: i32 = 4095;
 /// ```
 /// # mod libc { pub const ENOSYS: i32 = 38; pub const SOL_SOCKET: i32 = 1; pub const SO_ZEROCOPY: i32 = 60; }
 /// # fn set_up(sim: &mut relaysim_core::Sim) {
-/// sim.fail_call("inotify_init1", libc::ENOSYS);
+/// sim.fail_call("signalfd", libc::ENOSYS);
 /// sim.ignore_socket_option(libc::SOL_SOCKET, libc::SO_ZEROCOPY);
 /// # }
 /// ```

@@ -88,6 +88,11 @@ impl Inode {
         std::iter::successors(Some(self.clone()), |inode| inode.link.borrow().0.upgrade())
     }
 
+    /// Returns the directory and the name of the latest link. The root has no name, nor has a file without any link yet.
+    pub fn get_latest_link(self: &Rc<Self>) -> (Rc<Self>, Vec<u8>) {
+        (self.get_parent(), self.link.borrow().1.clone())
+    }
+
     pub fn get_path(self: &Rc<Self>) -> Vec<u8> {
         self.get_parent().get_child_path(&self.link.borrow().1)
     }

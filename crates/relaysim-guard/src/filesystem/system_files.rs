@@ -86,6 +86,7 @@ impl Tree {
     /// Selects the umask with which a process starts, and its directory unless an earlier process has removed that.
     pub fn reset_process_state(&mut self) {
         self.umask = super::tree::DEFAULT_UMASK;
+        self.watched_inodes.clear();
         let entry = self.resolve_path(&self.working_directory, WORKING_DIRECTORY.as_bytes(), true);
         if let Some(directory) = entry.ok().and_then(|entry| entry.inode) {
             self.working_directory = directory;

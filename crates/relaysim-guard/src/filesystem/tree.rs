@@ -3,7 +3,7 @@
 use super::change_log::ChangeLog;
 use super::{Contents, Errno, Inode, InodeKind};
 use libc::{EBUSY, EEXIST, EINVAL, EISDIR, ELOOP, ENAMETOOLONG, ENOENT, ENOTDIR, ENOTEMPTY, W_OK, X_OK};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::{Rc, Weak};
 
 pub(super) const DEFAULT_UMASK: u32 = 0o022;
@@ -13,8 +13,8 @@ const MAX_SYMLINK_COUNT: u32 = 40;
 /// A name in a directory, and its inode if it has one.
 #[derive(Clone)]
 pub struct Entry {
-    pub(super) directory: Rc<Inode>,
-    pub(super) name: Vec<u8>,
+    pub directory: Rc<Inode>,
+    pub name: Vec<u8>,
     pub inode: Option<Rc<Inode>>,
 }
 
@@ -28,6 +28,12 @@ impl Entry {
             Some(inode) if inode.is_directory() => inode.get_path(),
             _ => self.directory.get_child_path(&self.name),
         }
+    }
+
+    /// Whether the directory still has this name for this inode.
+    pub fn is_current(&self) -> bool {
+        let find_inode = |entries: std::cell::RefMut<'_, BTreeMap<_, _>>| entries.get(&self.name).map(Rc::as_ptr);
+        self.directory.borrow_entries().ok().and_then(find_inode) == self.inode.as_ref().map(Rc::as_ptr)
     }
 
     fn is_below(&self, inode: &Rc<Inode>) -> bool {
@@ -62,6 +68,10 @@ pub struct Tree {
     pub working_directory: Rc<Inode>,
     /// That of the host's process.
     pub umask: u32,
+    /// By number, the inodes that the host's process has passed to `inotify_add_watch`.
+    pub watched_inodes: BTreeMap<u64, Weak<Inode>>,
+    /// That of the latest rename.
+    pub last_cookie: u32,
     pub change_log: ChangeLog,
     inodes: Vec<Weak<Inode>>,
     last_inode_number: u64,
@@ -80,6 +90,8 @@ impl Tree {
             root,
             working_directory,
             umask: DEFAULT_UMASK,
+            watched_inodes: BTreeMap::new(),
+            last_cookie: 0,
             change_log: ChangeLog::default(),
             inodes: Vec::new(),
             last_inode_number: 1,

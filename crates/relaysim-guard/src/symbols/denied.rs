@@ -69,5 +69,5 @@ deny_functions! {
     Exit, Never: pthread_exit;
     Abort, Never: raise;
     Polling, MinusOne: epoll_create, epoll_create1, eventfd, poll, timerfd_create;
-    SystemCall, MinusOne: epoll_ctl, epoll_wait, inotify_init, inotify_init1, signalfd, ppoll, select, pselect;
+    SystemCall, MinusOne: epoll_ctl, epoll_wait, signalfd, ppoll, select, pselect;
 }

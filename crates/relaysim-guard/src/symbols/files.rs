@@ -74,8 +74,12 @@ define_functions! {
     fchdir: (descriptor) => SYS_fchdir[descriptor, 0, 0, 0];
     fsync, fdatasync: (descriptor) => SYS_fsync[descriptor, 0, 0, 0];
     syncfs: (descriptor) => SYS_syncfs[descriptor, 0, 0, 0];
+    fchown: (descriptor) => SYS_fchown[descriptor, 0, 0, 0];
+    inotify_init: () => SYS_inotify_init1[0; 4];
+    inotify_add_watch: (descriptor, path, mask) => SYS_inotify_add_watch[descriptor, path, mask, 0];
+    inotify_rm_watch: (descriptor, watch_descriptor) => SYS_inotify_rm_watch[descriptor, watch_descriptor, 0, 0];
     // Each of these only checks its descriptor.
-    fchown, posix_fadvise, posix_fadvise64, readahead, sync_file_range: (descriptor) => SYS_fchown[descriptor, 0, 0, 0];
+    posix_fadvise, posix_fadvise64, readahead, sync_file_range: (descriptor) => SYS_sync_file_range[descriptor, 0, 0, 0];
 
     sync: () => SYS_sync[0; 4];
     umask: (mask) => SYS_umask[mask, 0, 0, 0];
@@ -194,3 +198,11 @@ unsafe extern "C" fn remove(path: usize) -> isize {
         }
     }
 }
+
+#[unsafe(export_name = "__relaysim_inotify_init1")]
+extern "C" fn create_inotify_instance(flags: usize) -> isize {
+    // SAFETY: the call takes no pointer.
+    convert_result(unsafe { emulate_system_call(SYS_inotify_init1, [flags]) })
+}
+// An alias, as in `denied.rs`, so that a test can define a stub of this name.
+std::arch::global_asm!(".globl inotify_init1\n.set inotify_init1, {}", sym create_inotify_instance);

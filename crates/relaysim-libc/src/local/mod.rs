@@ -4,6 +4,7 @@
 
 mod charges;
 mod event_counter;
+pub(crate) mod inotify;
 mod netlink;
 mod pipe;
 mod route_messages;
@@ -155,6 +156,7 @@ pub(crate) struct OpenFile {
 pub(crate) struct ProcessTables {
     descriptors: RefCell<BTreeMap<c_int, Rc<OpenFile>>>,
     unix_names: unix::NameTable,
+    inotify_instances: RefCell<Vec<std::rc::Weak<inotify::Inotify>>>,
     pub(crate) signal_actions: crate::signals::ActionTable,
     pub(crate) chained_handlers: crate::signals::ChainedHandlers,
     pub(crate) handled_signals: crate::signals::HandledSignals,

@@ -93,6 +93,7 @@ fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! 
             on_clock_read: relaysim_core::preemption_points::handle_clock_read,
             on_spin_hint: std::hint::spin_loop,
             manage_descriptor: relaysim_libc::manage_descriptor,
+            manage_inotify: relaysim_libc::manage_inotify,
             with_host_name: |callback| _ = process::with_host_name(callback),
             sleep_thread: process::sleep_thread,
             raise_signal: relaysim_libc::raise_signal,

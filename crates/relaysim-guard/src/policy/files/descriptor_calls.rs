@@ -65,7 +65,10 @@ impl HostFiles<'_> {
                     return self.write_file(&file, offset, &*locate_buffer(second, third));
                 }
                 (SYS_lseek, _) => return file.seek_to(second as isize, third as c_int),
-                (SYS_getdents64, _) => return file.list_entries(&mut *locate_buffer(second, third as u32 as usize)),
+                (SYS_getdents64, _) => {
+                    let result = file.list_entries(&mut *locate_buffer(second, third as u32 as usize));
+                    return result.inspect(|_| self.record_access(&file, IN_ACCESS));
+                }
                 (SYS_fstat, _) => return write_result(second, describe_inode(inode)),
                 (SYS_statx, _) => {
                     return write_result(second, extend_metadata(describe_inode(inode), inode.creation_ns));
@@ -82,17 +85,31 @@ impl HostFiles<'_> {
                 }
                 // These locks conflict only between processes, and a host has one.
                 (SYS_fcntl, F_GETLK) => (*(third as *mut flock)).l_type = F_UNLCK as c_short,
-                (SYS_fcntl, F_SETLK | F_SETLKW | F_SETFD) | (SYS_fchown, _) | (SYS_fallocate, FALLOC_FL_KEEP_SIZE) => {}
+                (SYS_fcntl, F_SETLK | F_SETLKW | F_SETFD) | (SYS_sync_file_range, _) => {}
+                (SYS_fchown, _) => self.record_change(&file.entry, IN_ATTRIB),
+                (SYS_fallocate, FALLOC_FL_KEEP_SIZE) => self.record_access(&file, IN_MODIFY),
                 (SYS_fcntl, command) => self.report_escape(Escape::FileFeature, format!("fcntl command {command}"))?,
                 (SYS_ioctl, _) => return Err(ENOTTY),
                 (SYS_flock, operation) => self.lock_file(&file, operation & !LOCK_NB)?,
-                (SYS_close, _) => self.close_descriptor(first as c_int),
-                (SYS_fchmod, mode) => inode.permissions.set(mode as u32 & !S_IFMT),
+                (SYS_close, _) => {
+                    self.close_descriptor(first as c_int);
+                    if Rc::strong_count(&file) == 1 {
+                        self.record_close(&file);
+                    }
+                }
+                (SYS_fchmod, mode) => {
+                    inode.permissions.set(mode as u32 & !S_IFMT);
+                    self.record_change(&file.entry, IN_ATTRIB);
+                }
                 (SYS_utimensat, _) => {
-                    set_times(inode, (third as *const [timespec; 2]).as_ref(), self.get_tree().now_ns)
+                    let mask = set_times(inode, (third as *const [timespec; 2]).as_ref(), self.get_tree().now_ns);
+                    self.record_change(&file.entry, mask);
                 }
                 (SYS_fchdir, _) => self.change_directory(inode)?,
-                (SYS_ftruncate, _) if access_mode != O_RDONLY => self.truncate_file(inode, second)?,
+                (SYS_ftruncate, _) if access_mode != O_RDONLY => {
+                    self.truncate_file(inode, second)?;
+                    self.record_change(&file.entry, IN_MODIFY);
+                }
                 (SYS_fallocate, 0) => {
                     let length = inode.borrow_contents()?.get_length();
                     let end = check_range(third, fourth)?;
@@ -100,6 +117,7 @@ impl HostFiles<'_> {
                         self.request_disk(DiskOperation::Write, true, || inode.get_path())?;
                     }
                     self.truncate_file(inode, end.max(length))?;
+                    self.record_access(&file, IN_MODIFY);
                 }
                 (SYS_fallocate, _) => return Err(EOPNOTSUPP),
                 (SYS_fsync | SYS_fdatasync, _) => {
@@ -128,6 +146,7 @@ impl HostFiles<'_> {
             return self.report_discarded_data(&file.inode);
         };
         file.offset.update(|previous_offset| offset.map_or(start + length, |_| previous_offset));
+        self.record_access(file, if length > 0 { IN_ACCESS } else { 0 });
         Ok(length)
     }
 
@@ -152,6 +171,7 @@ impl HostFiles<'_> {
         self.get_mappings().load_changes(&file.inode, start.min(length)..end);
         file.inode.modification_ns.set(self.get_tree().now_ns);
         file.offset.update(|previous_offset| offset.map_or(end, |_| previous_offset));
+        self.record_access(file, if bytes.is_empty() { 0 } else { IN_MODIFY });
         if is_synced {
             self.get_tree().sync_inode(&file.inode);
         }

@@ -61,11 +61,17 @@ pub(super) fn describe_file_system(is_full: bool) -> libc::statfs {
     totals
 }
 
-/// Applies the `times` of `utimensat`. A file has no separate access time.
-pub(super) fn set_times(inode: &Inode, times: Option<&[libc::timespec; 2]>, now_ns: i64) {
+/// Applies the `times` of `utimensat`. A file has no separate access time. Returns the mask of inotify's event.
+pub(super) fn set_times(inode: &Inode, times: Option<&[libc::timespec; 2]>, now_ns: i64) -> u32 {
     inode.modification_ns.update(|previous_ns| match times.map(|[_, time]| (time.tv_sec, time.tv_nsec)) {
         None | Some((_, libc::UTIME_NOW)) => now_ns,
         Some((_, libc::UTIME_OMIT)) => previous_ns,
         Some((seconds, nanoseconds)) => seconds.saturating_mul(NANOSECONDS_PER_SECOND).saturating_add(nanoseconds),
     });
+    match times.map(|times| times.map(|time| time.tv_nsec != libc::UTIME_OMIT)) {
+        None | Some([true, true]) => libc::IN_ATTRIB,
+        Some([true, false]) => libc::IN_ACCESS,
+        Some([false, true]) => libc::IN_MODIFY,
+        Some([false, false]) => 0,
+    }
 }

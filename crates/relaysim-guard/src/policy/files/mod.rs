@@ -14,6 +14,7 @@ mod open_file;
 mod path_calls;
 mod range_locks;
 mod table;
+mod watches;
 
 pub use file_mappings::{attach_file, prepare_mapping_call};
 pub use table::HostFileSystems;
@@ -61,8 +62,11 @@ pub unsafe fn emulate_file_call(number: c_long, arguments: [usize; 4]) -> Option
             SYS_utimensat if second == 0 => emulate_descriptor_call(number, arguments),
             SYS_read | SYS_write | SYS_pread64 | SYS_pwrite64 | SYS_lseek | SYS_getdents64 | SYS_close | SYS_dup
             | SYS_fcntl | SYS_ioctl | SYS_flock | SYS_fstat | SYS_fstatfs | SYS_fchmod | SYS_fchown | SYS_fchdir
-            | SYS_ftruncate | SYS_fallocate | SYS_fsync | SYS_fdatasync | SYS_syncfs => {
+            | SYS_ftruncate | SYS_fallocate | SYS_fsync | SYS_fdatasync | SYS_syncfs | SYS_sync_file_range => {
                 emulate_descriptor_call(number, arguments)
+            }
+            SYS_inotify_init1 | SYS_inotify_add_watch | SYS_inotify_rm_watch => {
+                return watches::emulate_inotify_call(number, arguments);
             }
             _ => return path_calls::emulate_path_call(number, arguments),
         }
@@ -117,6 +121,7 @@ fn convert_legacy_call(number: c_long, arguments: [usize; 4]) -> (c_long, [usize
         SYS_unlink => (SYS_unlinkat, 0, 0),
         SYS_rename => (SYS_renameat, WORKING_DIRECTORY, second),
         SYS_link => (SYS_linkat, WORKING_DIRECTORY, second),
+        SYS_inotify_init => return (SYS_inotify_init1, [0; 4]),
         SYS_symlink => return (SYS_symlinkat, [path, WORKING_DIRECTORY, second, 0]),
         _ => return (number, arguments),
     };

@@ -1,6 +1,6 @@
 //! An open file description, which duplicated descriptors share.
 
-use crate::filesystem::Inode;
+use crate::filesystem::{Entry, Inode};
 use crate::memory::range_set::RangeSet;
 use crate::policy::CallResult;
 use libc::*;
@@ -11,6 +11,8 @@ use std::rc::Rc;
 
 pub(super) struct OpenFile {
     pub inode: Rc<Inode>,
+    /// The name by which the file was opened.
+    pub entry: Entry,
     pub flags: Cell<c_int>,
     /// For a directory, the number of listed entries.
     pub offset: Cell<usize>,
@@ -23,9 +25,10 @@ pub(super) struct OpenFile {
 }
 
 impl OpenFile {
-    pub fn new(inode: Rc<Inode>, flags: c_int) -> Rc<Self> {
+    pub fn new(entry: Entry, inode: Rc<Inode>, flags: c_int) -> Rc<Self> {
         inode.has_reader.update(|has_reader| has_reader || flags & O_ACCMODE != O_WRONLY);
         Rc::new(Self {
+            entry: Entry { inode: Some(inode.clone()), ..entry },
             inode,
             flags: flags.into(),
             offset: 0.into(),

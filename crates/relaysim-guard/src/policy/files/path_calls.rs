@@ -55,6 +55,7 @@ pub(super) unsafe fn emulate_path_call(number: c_long, arguments: [usize; 4]) ->
         SYS_chdir => ("chdir", [WORKING_DIRECTORY, first, 0, 0]),
         SYS_truncate => ("truncate", [WORKING_DIRECTORY, first, second, 0]),
         SYS_statfs => ("statfs", [WORKING_DIRECTORY, first, second, 0]),
+        SYS_inotify_add_watch => ("inotify_add_watch", [WORKING_DIRECTORY, second, third, 0]),
         SYS_getcwd => ("getcwd", [WORKING_DIRECTORY, current_path, first, second]),
         SYS_sync => ("sync", [WORKING_DIRECTORY, current_path, 0, 0]),
         _ => return None,
@@ -85,6 +86,7 @@ fn is_directory_path(path: &CStr) -> bool {
 fn follows_symlink(number: c_long, [_, _, third, fourth]: [usize; 4]) -> bool {
     match number {
         SYS_openat => third as c_int & (O_NOFOLLOW | O_EXCL) == 0,
+        SYS_inotify_add_watch => third as u32 & IN_DONT_FOLLOW == 0,
         SYS_newfstatat | SYS_statx | SYS_faccessat2 | SYS_utimensat => fourth as c_int & AT_SYMLINK_NOFOLLOW == 0,
         SYS_readlinkat | SYS_mkdirat | SYS_mknodat | SYS_unlinkat | SYS_renameat | SYS_linkat | SYS_symlinkat
         | SYS_fchownat => false,
@@ -168,12 +170,16 @@ impl HostFiles<'_> {
                         (&mut *locate_buffer(third, fourth)).get_mut(..path.len()).ok_or(ERANGE)?,
                     ));
                 }
+                SYS_inotify_add_watch => return self.watch_inode(&inode?, third as u32),
                 SYS_mkdirat => _ = self.create_file(Some(entry), InodeKind::Directory(Default::default()), third)?,
                 SYS_mknodat => _ = self.create_file(Some(entry), InodeKind::Socket, third)?,
                 SYS_symlinkat => {
                     self.create_file(Some(entry), InodeKind::Symlink(borrow_path(third)?.to_bytes().into()), 0o777)?;
                 }
-                SYS_unlinkat => self.get_tree().remove_link(entry, third as c_int & AT_REMOVEDIR != 0)?,
+                SYS_unlinkat => {
+                    self.get_tree().remove_link(entry.clone(), third as c_int & AT_REMOVEDIR != 0)?;
+                    self.record_removal(&entry, &inode?);
+                }
                 SYS_linkat => {
                     let (inode, destination) = (inode?, self.resolve_path(third, borrow_path(fourth)?, false)?);
                     if destination.inode.is_none() && is_directory_path(borrow_path(fourth)?) {
@@ -181,28 +187,36 @@ impl HostFiles<'_> {
                     } else if inode.is_directory() {
                         return destination.check_creation().and(Err(EPERM));
                     }
-                    self.get_tree().add_link(destination, inode)?;
+                    self.add_link(destination, &inode)?;
                 }
                 SYS_renameat => {
                     let destination = self.resolve_path(third, borrow_path(fourth)?, false)?;
-                    if is_directory_path(borrow_path(fourth)?) && !inode?.is_directory() {
+                    if is_directory_path(borrow_path(fourth)?) && !inode.clone()?.is_directory() {
                         return Err(ENOTDIR);
                     }
-                    self.get_tree().rename_link(entry, destination)?;
+                    self.get_tree().rename_link(entry.clone(), destination.clone())?;
+                    self.record_rename(&entry, &destination, &inode?);
                 }
-                SYS_fchmodat => inode?.permissions.set(third as u32 & !S_IFMT),
-                SYS_utimensat => set_times(&*inode?, (third as *const [timespec; 2]).as_ref(), self.get_tree().now_ns),
+                SYS_fchmodat => {
+                    inode?.permissions.set(third as u32 & !S_IFMT);
+                    self.record_change(&entry, IN_ATTRIB);
+                }
+                SYS_utimensat => {
+                    let mask = set_times(&*inode?, (third as *const [timespec; 2]).as_ref(), self.get_tree().now_ns);
+                    self.record_change(&entry, mask);
+                }
                 SYS_chdir => self.change_directory(&inode?)?,
                 SYS_truncate => {
                     let inode = inode?;
                     inode.borrow_contents().and(inode.check_access(W_OK))?;
                     self.truncate_file(&inode, third)?;
+                    self.record_change(&entry, IN_MODIFY);
                 }
                 SYS_faccessat | SYS_faccessat2 => inode?.check_access(third as c_int)?,
                 // It reports no error.
                 SYS_sync => self.sync_file_system().or_else(|code| if code == EIO { Ok(()) } else { Err(code) })?,
                 // `chown`.
-                _ => _ = inode?,
+                _ => inode.map(|_| self.record_change(&entry, IN_ATTRIB))?,
             }
         }
         Ok(0)
@@ -215,7 +229,11 @@ impl HostFiles<'_> {
         let inode = self.get_tree().create_inode(kind);
         inode.permissions.set(mode as u32 & !umask & 0o7777);
         self.limit_usage(1)?;
-        entry.map_or(Ok(()), |entry| self.get_tree().add_link(entry, inode.clone())).map(|()| inode)
+        entry.map_or(Ok(()), |entry| self.add_link(entry, &inode)).map(|()| inode)
+    }
+
+    fn add_link(&mut self, entry: Entry, inode: &Rc<Inode>) -> Result<(), Errno> {
+        self.get_tree().add_link(entry.clone(), inode.clone()).map(|()| self.record_creation(&entry, inode))
     }
 
     fn open_entry(&mut self, entry: Entry, flags: c_int, mode: usize) -> CallResult {
@@ -223,7 +241,9 @@ impl HostFiles<'_> {
         let has_flags = |expected| flags & expected == expected;
         let is_created = entry.inode.is_none() || has_flags(O_TMPFILE);
         let inode = match entry.inode.clone() {
-            None if has_flags(O_CREAT) => self.create_file(Some(entry), InodeKind::File(Default::default()), mode)?,
+            None if has_flags(O_CREAT) => {
+                self.create_file(Some(entry.clone()), InodeKind::File(Default::default()), mode)?
+            }
             None => return Err(ENOENT),
             Some(_) if has_flags(O_CREAT | O_EXCL) => return Err(EEXIST),
             Some(inode) if has_flags(O_DIRECTORY) && !inode.is_directory() => return Err(ENOTDIR),
@@ -242,6 +262,10 @@ impl HostFiles<'_> {
             InodeKind::File(_) if has_flags(O_TRUNC) => self.truncate_file(&inode, 0)?,
             _ => {}
         }
-        self.add_descriptor(OpenFile::new(inode, flags))
+        let is_truncated = has_flags(O_TRUNC) && !is_created && inode.borrow_contents().is_ok();
+        let file = OpenFile::new(entry, inode, flags);
+        self.record_access(&file, IN_OPEN);
+        self.record_change(&file.entry, if is_truncated { IN_MODIFY } else { 0 });
+        self.add_descriptor(file)
     }
 }

@@ -8,9 +8,9 @@ use crate::memory::heaps::with_side_heap;
 use crate::policy::CallResult;
 use crate::policy::escape::Escape;
 use crate::state;
-use relaysim_format::{DiskOperation, FileContext, FileSystems, HostId};
+use relaysim_format::{DiskOperation, FileContext, FileEvent, FileSystems, HostId, InotifyCall};
 use std::cell::RefMut;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ffi::c_int;
 use std::io;
 use std::ops::Range;
@@ -44,6 +44,8 @@ pub(super) struct FileTable {
     escape: Option<(Escape, String)>,
     /// Raises `SIGXFSZ` at the same point.
     has_exceeded_size_limit: bool,
+    /// These are reported at the same point, because they wake tasks.
+    events: VecDeque<FileEvent>,
 }
 
 /// The table, as the current host uses it.
@@ -65,7 +67,7 @@ fn with_table<T>(operation: impl FnOnce(&mut FileTable) -> T) -> T {
 
 /// Calls `operation`, unless the caller is a destructor of a dead process: production would not run it.
 pub(super) fn with_host_files(operation: impl FnOnce(&mut HostFiles<'_>) -> CallResult) -> CallResult {
-    let (mut escape, mut raises_signal) = (None, false);
+    let (mut escape, mut raises_signal, mut event_count) = (None, false, 0);
     let result = with_table(|table| {
         let context = state::get_active_hooks().and_then(|hooks| (hooks.get_file_context)());
         let context = context.unwrap_or(FileContext::OUTSIDE_RUN);
@@ -73,9 +75,13 @@ pub(super) fn with_host_files(operation: impl FnOnce(&mut HostFiles<'_>) -> Call
         let result = if files.context.is_alive { operation(&mut files) } else { Err(libc::EIO) };
         escape = table.escape.take().map(Box::new);
         raises_signal = std::mem::take(&mut table.has_exceeded_size_limit);
+        event_count = table.events.len();
         // An integer has no padding that could carry bytes of the side stack.
         result.map_or_else(|code| -code as isize, |value| value as isize)
     });
+    if event_count > 0 {
+        report_events();
+    }
     if raises_signal && !state::get_active_hooks().is_some_and(|hooks| (hooks.raise_signal)(libc::SIGXFSZ)) {
         crate::policy::exit::crash_process("SIGXFSZ, for a file beyond RLIMIT_FSIZE,");
     }
@@ -85,7 +91,19 @@ pub(super) fn with_host_files(operation: impl FnOnce(&mut HostFiles<'_>) -> Call
     }
 }
 
+#[cold]
+fn report_events() {
+    let mut event = FileEvent { inode_number: 0, mask: 0, cookie: 0, name: [0; _] };
+    while with_table(|table| table.events.pop_front().map(|next_event| event = next_event).is_some()) {
+        state::get_active_hooks().map(|hooks| (hooks.manage_inotify)(InotifyCall::Report(&event)));
+    }
+}
+
 impl HostFiles<'_> {
+    pub(super) fn queue_event(&mut self, event: FileEvent) {
+        self.table.events.push_back(event);
+    }
+
     pub(super) fn is_virtualized(&self) -> bool {
         self.context.is_virtualized
     }

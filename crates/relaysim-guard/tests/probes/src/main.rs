@@ -39,6 +39,7 @@ const HOOKS: Hooks = Hooks {
     },
     get_process_index: || 0,
     manage_descriptor: |_, _| None,
+    manage_inotify: |_| Ok(0),
     is_std_virtualized: || false,
     get_descriptor_limit: || None,
     find_core_count: || None,

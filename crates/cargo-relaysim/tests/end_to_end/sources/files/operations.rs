@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, FromRawFd};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
@@ -85,6 +85,58 @@ fn use_range_locks(path: &str, rng: &mut fastrand::Rng) -> io::Result<String> {
     Ok((0..20).map(apply_command).collect())
 }
 
+/// Removes or replaces a file while it is open.
+fn use_removed_file([path, other_path]: [&str; 2], rng: &mut fastrand::Rng) -> io::Result<String> {
+    let mut file = File::options().write(true).open(path)?;
+    // The simulator would report the events of the file under the name of another link.
+    if file.metadata()?.nlink() == 1 {
+        [|path, _| fs::remove_file(path), fs::rename, |path, other_path| fs::rename(other_path, path)][rng.usize(..3)](
+            path, other_path,
+        )?;
+    }
+    file.write_all(b"late").and(file.set_len(2)).map(|()| String::new())
+}
+
+fn change_watch(inotify: &File, path: &str, rng: &mut fastrand::Rng) -> io::Result<String> {
+    use libc::*;
+    let flags = [IN_ONESHOT, IN_ONLYDIR, IN_DONT_FOLLOW, IN_EXCL_UNLINK, IN_MASK_ADD, IN_MASK_CREATE];
+    let events = if rng.bool() { IN_ALL_EVENTS } else { rng.u32(..) & IN_ALL_EVENTS };
+    let mask = flags.into_iter().filter(|_| rng.u8(..6) == 0).sum::<u32>() | events;
+    let result = match rng.u8(..8) {
+        0 => unsafe { inotify_rm_watch(inotify.as_raw_fd(), rng.i32(2..6)) },
+        _ => unsafe { inotify_add_watch(inotify.as_raw_fd(), std::ffi::CString::new(path)?.as_ptr(), mask) },
+    };
+    if result < 0 { Err(io::Error::last_os_error()) } else { Ok(format!("{mask:x} {result}")) }
+}
+
+/// Returns the watch descriptor, the mask, the cookie's offset from the first one, and the padded name of each event.
+fn read_events(mut inotify: &File) -> Vec<(u32, String, u32, String)> {
+    let (mut buffer, mut events, mut first_cookie) = ([0; 4096], Vec::new(), None);
+    while let Ok(length) = inotify.read(&mut buffer) {
+        let mut bytes = &buffer[..length];
+        while let Some(header) = bytes.split_off(..16) {
+            let [descriptor, mask, cookie, length] = [0, 1, 2, 3].map(|index| u32::from_ne_bytes(header.as_chunks().0[index]));
+            let cookie = if cookie == 0 { 0 } else { 1 + cookie - *first_cookie.get_or_insert(cookie) };
+            let name = String::from_utf8_lossy(bytes.split_off(..length as usize).unwrap()).replace('\0', "_");
+            events.push((descriptor, format!("{mask:x}"), cookie, name));
+        }
+    }
+    events
+}
+
+/// Overflows a queue, and reads it with buffers that are too small for all events and for one.
+fn exceed_queue_limit() -> io::Result<String> {
+    let mut inotify = unsafe { File::from_raw_fd(libc::inotify_init1(libc::IN_NONBLOCK)) };
+    let mut files = [File::create("first")?, File::create("second")?];
+    assert_eq!(unsafe { libc::inotify_add_watch(inotify.as_raw_fd(), c".".as_ptr(), libc::IN_MODIFY) }, 1);
+    (0..17_000).try_for_each(|index| files[index % 2].write_all(b"x"))?;
+    let mut queued_length = 0;
+    assert_eq!(unsafe { libc::ioctl(inotify.as_raw_fd(), libc::FIONREAD, &raw mut queued_length) }, 0);
+    let results = [inotify.read(&mut [0; 31]), inotify.read(&mut [0; 95]), inotify.write(b"x")];
+    let events = read_events(&inotify);
+    Ok(format!("{queued_length} {results:?} {} {:?}\n", events.len(), events.last()))
+}
+
 fn format_runs(bytes: &[u8]) -> String {
     format!("{:?}", Vec::from_iter(bytes.chunk_by(u8::eq).map(|run| (run[0], run.len()))))
 }
@@ -124,6 +176,7 @@ fn apply_operation(index: u8, [path, other_path]: [&str; 2], rng: &mut fastrand:
             return Ok(unsafe { libc::access(path.as_ptr(), mode) }.to_string());
         }
         21 => _ = unsafe { libc::umask(if rng.u8(..4) == 0 { 0o222 } else { 0o022 }) },
+        22 => return use_removed_file([path, other_path], rng),
         _ => return use_file(path, rng),
     }
     Ok(String::new())
@@ -154,12 +207,21 @@ fn main() -> io::Result<()> {
         let (mut rng, directory) = (fastrand::Rng::with_seed(round), round.to_string());
         unsafe { libc::umask(0o022) };
         fs::create_dir(&directory).and_then(|()| std::env::set_current_dir(&directory))?;
+        let inotify = unsafe { File::from_raw_fd(libc::inotify_init1(libc::IN_NONBLOCK)) };
+        assert_eq!(unsafe { libc::inotify_add_watch(inotify.as_raw_fd(), c".".as_ptr(), libc::IN_ALL_EVENTS) }, 1);
         for _ in 0..100 {
-            let (index, paths) = (rng.u8(..27), [(); 2].map(|()| PATHS[rng.usize(..PATHS.len())]));
-            transcript += &format!("{round} {index} {paths:?} {:?}\n", apply_operation(index, paths, &mut rng));
+            let (index, paths) = (rng.u8(..36), [(); 2].map(|()| PATHS[rng.usize(..PATHS.len())]));
+            let result = match index {
+                28.. => change_watch(&inotify, paths[0], &mut rng),
+                _ => apply_operation(index, paths, &mut rng),
+            };
+            // A recursive removal follows the order of the entries, and only Linux copies with `copy_file_range`.
+            let events = Some(read_events(&inotify)).filter(|_| ![3, 10].contains(&index));
+            transcript += &format!("{round} {index} {paths:?} {result:?} {events:?}\n");
         }
         std::env::set_current_dir("..").and_then(|()| restore_permissions(directory.as_ref()))?;
     }
     unsafe { libc::umask(0o022) };
+    transcript += &exceed_queue_limit()?;
     fs::write("transcript", transcript)
 }

@@ -22,7 +22,7 @@ fn operations_equal_those_of_linux(sim: &mut Sim) {
         let (actual, expected) = (fs::read_to_string("transcript")?, fs::read_to_string("real/transcript")?);
         let differences = actual.lines().zip(expected.lines()).filter(|(actual, expected)| actual != expected);
         assert_eq!(Vec::from_iter(differences.take(20)), []);
-        Ok(assert_eq!([actual.lines().count(), expected.lines().count()], [20_000; 2]))
+        Ok(assert_eq!([actual.lines().count(), expected.lines().count()], [20_001; 2]))
     });
 }
 
@@ -274,4 +274,37 @@ fn recorder_under_disk_faults(sim: &mut Sim) {
     sim.schedule_fault(SECOND, Fault::disk_error("*", 0.5, 4 * SECOND));
     sim.schedule_fault(2 * SECOND, Fault::disk_stall("recorder-1", SECOND));
     sim.schedule_fault(4 * SECOND, Fault::disk_full("recorder-0", 4 * SECOND));
+}
+
+/// A certificate rotation as Kubernetes makes it. One instance wakes a task, and another a blocked thread.
+#[relaysim::test]
+fn inotify_reports_a_rotation_by_another_host(sim: &mut Sim) {
+    fn watch_directory(flags: i32) -> File {
+        let inotify = unsafe { <File as std::os::fd::FromRawFd>::from_raw_fd(libc::inotify_init1(flags)) };
+        assert_eq!(unsafe { libc::inotify_add_watch(inotify.as_raw_fd(), c"tls".as_ptr(), libc::IN_MOVED_TO) }, 1);
+        inotify
+    }
+    sim.write_file("server", "tls/v1/certificate", "1");
+    sim.add_host("server", || async {
+        let (inotify, mut buffer) = (tokio::io::unix::AsyncFd::new(watch_directory(libc::IN_NONBLOCK))?, [0; 64]);
+        let thread = tokio::task::spawn_blocking(|| io::Read::read(&mut watch_directory(0), &mut [0; 64]));
+        let read_events = |mut file: &File| io::Read::read(&mut file, &mut buffer);
+        assert_eq!([inotify.async_io(tokio::io::Interest::READABLE, read_events).await?, thread.await??], [32; 2]);
+        assert_eq!(&buffer[16..23], b"..data\0");
+        fs::copy("tls/..data/certificate", "loaded")?;
+        pending::<io::Result<()>>().await
+    });
+    sim.schedule_fault(SECOND, Fault::restart("server", SECOND));
+    sim.add_client("operator", async {
+        // The first rotation finds no process.
+        for (delay, directory) in [(3 * SECOND / 2, "v1"), (SECOND, "v2")] {
+            sleep(delay).await;
+            with_host("server", || {
+                fs::create_dir_all("tls/v2").and(fs::write("tls/v2/certificate", "2"))?;
+                std::os::unix::fs::symlink(directory, "tls/..new").and(fs::rename("tls/..new", "tls/..data"))
+            })?;
+        }
+        io::Result::Ok(())
+    });
+    check_server(sim, || Ok(assert_eq!(fs::read_to_string("loaded")?, "2")));
 }
