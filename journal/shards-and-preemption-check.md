@@ -26,7 +26,7 @@ This check used the manual and the CLI, with quick builds and small runs.
 | Preemption | After the fixes, 62 correct programs passed about 19,000 seeds, as tasks, threads and blocking calls, with costs, `preempt` and kills. A real race failed each of its first 5 seeds |
 | Bad input | 44 invalid or extreme settings gave a named error or ran. None crashed |
 | Release 0.1.1 | Its bundle, export, schedule and build work with each command that was tried |
-| Redis | About 40,000 random commands in RESP2 had the replies of Redis 8.8.0, apart from the cases below |
+| Redis | About 40,000 random commands in RESP2 had the replies of Redis 8.8.0, apart from four that are [now fixed](simulated-redis.md) |
 
 Random combinations of features, in which each host sends a digest of all that it has observed, found only one defect. Short programs with
 one primitive each, crossed with kinds of threads and faults, found most.
@@ -35,5 +35,4 @@ one primitive each, crossed with kinds of threads and faults, found most.
 
 - The log argument that takes a lock, and a loop on a dependency's `try_recv`, [have since been fixed](preemption-phantoms.md). So has the memory limit at the end of a run.
 - A log argument that reads a file under disk latency, or makes a call of `fail_call`, changes a logged replay, which names it.
-- Redis accepts a score of `1e400`, rejects the bound `(`, answers `0` for `ZINCRBY` with `-0`, and has another message for a `SELECT` beyond 32 bits. The real server differs in each.
 - Not checked: release and profile-guided builds, full-size runs, and Redis's RESP3, pub/sub and persistence.

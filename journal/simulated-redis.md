@@ -27,8 +27,12 @@ every keyspace notification. 100 seeds of 2,000 requests are equal. It found:
 | `SET k v IFEQ x XX` is accepted, although the documentation makes the conditions exclusive | Two conditions of which one compares are `unsupported` |
 | `EXPIRETIME` rounds the largest deadline up without overflowing | Fixed |
 | Inside `EXEC`, Redis omits the reply to a failed `AUTH`, so its array lacks an element and the client waits forever | Not imitated; the test sends no such request |
+| A score that overflows or underflows is rejected. A bound is not, and can be empty or start with a space | Fixed. A hexadecimal number is `unsupported` |
+| A small sorted set stores -0 as 0, but `ZINCRBY` replies -0; a large set keeps it | Fixed, with the set's encoding as one flag |
+| `SELECT` beyond 32 bits has its own message | Fixed |
+| `ZSCAN` of a large set has another order, and 17 digits of each score | Not imitated: the order is unspecified, and the values are equal |
 
-The first guess for that last stall was a slow machine, because the test had no timeout for a reply. Relative lifetimes and random members cannot
+The first guess for the stall of `AUTH` was a slow machine, because the test had no timeout for a reply. Relative lifetimes and random members cannot
 be compared in this way. Six tests with the `redis` crate cover them, persistence and the output limit, on both servers.
 
 In examples/stream-leases, 1,000 seeds pass, and the planted renewal with `XX` fails 33 of 200.
