@@ -31,6 +31,8 @@ own rustls, aws-lc, QUIC stack and moq-net.
 - **A copy's build script read the generated manifest.** zerocopy parses its own `Cargo.toml`. Scripts and macros now get the original directory, by the
   mechanism of the mirror.
 - **Two releases pinned two versions of tracing,** which the workspace lacked. The shared crates are therefore selected over all graphs at once.
+- **A shared serde had a copied serde_derive,** whose output names a module of its own patch version. The macros of a shared crate are shared too.
+- **A package ID of cargo lacks the commit,** so a release shared the workspace's commit of a git dependency. The warning named it.
 - **rathole 0.5.0's lock file does not compile** with Rust 1.95 (time 0.3.29), with or without the simulator. It runs as a dependency.
 
 Downloads avoid a resolution, which can fail on a yanked crate: `cargo info` unpacks a registry package, and an unused `[patch]` checks out a commit.

@@ -111,6 +111,8 @@ impl GeneratedPackage {
             };
             let key = dependency.rename.as_ref().unwrap_or(&dependency.name);
             let mut entry = format_dependency(dependency);
+            // With `package`, the crate has the name of the key instead of that of its library.
+            entry.retain(|key, _| key != "package" || dependency.rename.is_some());
             let mut candidates = resolved_packages.iter().filter(|resolved| *resolved.name == dependency.name);
             if let Some(resolved) = candidates.find(|resolved| dependency.req.matches(&resolved.version)) {
                 entry.insert("version".into(), format!("={}", resolved.version).into());

@@ -104,7 +104,11 @@ fn release_has_the_dependencies_of_its_own_lock_file() {
             println!("cargo::rustc-env=NAME={}", manifest.split_once("# ").unwrap().1);
         }"##;
         let source = r#"pub const NAME: &str = concat!(env!("NAME"), " ", env!("CARGO_PKG_VERSION"));"#;
-        project.write_package("codec", format!("{}[workspace]\n# {name}", format_package("codec")), source);
+        project.write_package(
+            "codec",
+            format!("{}[lib]\nname = 'wire'\n[workspace]\n# {name}", format_package("codec")),
+            source,
+        );
         commit_directory(project.write_file("codec/build.rs", script), "codec", name)
     };
     let lock_relay = || {
@@ -115,7 +119,7 @@ fn release_has_the_dependencies_of_its_own_lock_file() {
     let allocator = "#[global_allocator]\nstatic ALLOCATOR: std::alloc::System = std::alloc::System;\n";
     let manifest = format!("{}[workspace]\n[dependencies]\ncodec.git = {codec_url:?}", format_package("relay"));
     let check = "fn main() { assert_eq!(std::env::args().nth(1).unwrap(), relay::NAME) }";
-    project.write_package("relay", manifest, &format!("#[cfg(feature = \"heap\")]\n{allocator}pub use codec::NAME;"));
+    project.write_package("relay", manifest, &format!("#[cfg(feature = \"heap\")]\n{allocator}pub use wire::NAME;"));
     project.write_file("relay/src/main.rs", format!("#[cfg(feature = \"binary-heap\")]\n{allocator}{check}"));
     project.append_to_file("relay/Cargo.toml", "\n[features]\nheap = []\nbinary-heap = []");
     lock_relay();

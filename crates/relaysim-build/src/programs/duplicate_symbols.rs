@@ -12,19 +12,24 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::linked_crates::{LinkedCrates, list_objects};
 use crate::error::{BuildError, IoContext};
+use crate::generated_package::find_original_directory;
 
 /// Sections can refer to each other.
 const MAX_REFERENCE_DEPTH: u32 = 3;
 
-/// Lists the symbols that two of `programs` and of the packages of `graph` from a path or git define differently.
+/// Lists the symbols that two of `programs` and of the packages of `graph` from a path, git or a release define differently.
 pub(crate) fn list_duplicate_symbols(
     artifacts: &[Artifact],
     programs: &[LinkedCrates],
     graph: &Metadata,
 ) -> Result<BTreeSet<String>, BuildError> {
+    let copies = graph.packages.iter().filter(|package| find_original_directory(package).is_some());
+    let copied_names = BTreeSet::from_iter(copies.map(|package| &package.name));
     // The guard replaces functions on purpose.
     let artifacts = artifacts.iter().filter(|artifact| {
-        !artifact.package_id.repr.starts_with("registry+") && *graph[&artifact.package_id].name != "relaysim-guard"
+        let name = &graph[&artifact.package_id].name;
+        (!artifact.package_id.repr.starts_with("registry+") || copied_names.contains(name))
+            && **name != "relaysim-guard"
     });
     let library_archives = artifacts.flat_map(|artifact| {
         let paths = artifact.filenames.iter().filter(|path| path.extension() == Some("rlib"));

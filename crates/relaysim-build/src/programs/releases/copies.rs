@@ -73,7 +73,14 @@ impl<'a> ReleaseCopier<'a> {
             roots.flat_map(|&(graph, root)| list_linked_packages(root, graph).into_iter().chain([root])),
         );
         let mut unique_packages = packages.clone();
-        unique_packages.retain(|(_, package)| members.iter().any(|member| are_exclusive(member, package)));
+        // The output of a macro, such as serde's, can need the exact version of the crate that re-exports it.
+        let is_macro_of = |member: &Package, package: &Package| {
+            let mut dependencies = member.dependencies.iter().filter(|entry| entry.kind == DependencyKind::Normal);
+            is_proc_macro(package) && dependencies.any(|entry| entry.name == *package.name)
+        };
+        unique_packages.retain(|(_, package)| {
+            members.iter().any(|member| are_exclusive(member, package) || is_macro_of(member, package))
+        });
         unique_packages.sort_by_key(|&(graph, package)| {
             (!std::ptr::eq(graph, workspace_graph), std::cmp::Reverse(&package.version))
         });
@@ -126,7 +133,9 @@ impl<'a> ReleaseCopier<'a> {
             && dependencies.iter().any(|(dependency, replacement)| {
                 dependency.kind == DependencyKind::Normal && matches!(replacement, Replacement::Copy(_))
             });
-        let replacement = if !links_copy && self.workspace_graph.packages.iter().any(|other| other.id == package.id) {
+        // Only the source has the commit of a git package.
+        let is_equal = |other: &Package| (&other.id, &other.source) == (&package.id, &package.source);
+        let replacement = if !links_copy && self.workspace_graph.packages.iter().any(is_equal) {
             Replacement::Shared(package)
         } else {
             Replacement::Copy(self.write_copy(package, dependencies)?)
@@ -156,7 +165,7 @@ impl<'a> ReleaseCopier<'a> {
         };
         let mut template = package.clone();
         template.dependencies = dependencies.into_iter().map(redirect_dependency).collect();
-        let hash = hash_to_file_name((&package.id, &template.dependencies));
+        let hash = hash_to_file_name((&package.manifest_path, &template.dependencies));
         let parent = self.directory.join(format!("{}-{}-{hash}", package.name, package.version));
         let directory = parent.join(&**package.name);
         template.version = self.select_copy_version(package, &directory);
