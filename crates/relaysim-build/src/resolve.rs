@@ -38,7 +38,9 @@ impl Resolver<'_> {
 
     /// Repeats [`Self::resolve_original`] with the dependencies on programs, which the user's lock file lacks.
     pub fn resolve_with_programs(&self) -> Result<Metadata, BuildError> {
-        self.resolve(self.create_command(&[FACADE_SOURCES_FLAG]), self.read_current_lock()?, "programs.json")
+        let mut command = self.create_command(&[FACADE_SOURCES_FLAG]);
+        command.arg("--quiet");
+        self.resolve(command, self.read_current_lock()?, "programs.json")
     }
 
     fn read_current_lock(&self) -> Result<String, BuildError> {
