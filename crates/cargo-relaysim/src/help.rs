@@ -37,6 +37,8 @@ const EXAMPLES: &[(&str, &str)] = &[
     ("list", "relaysim farm list --farm http://127.0.0.1:7400"),
     ("attach", "relaysim farm attach 12 --farm http://127.0.0.1:7400 --report report.html"),
     ("cancel", "relaysim farm cancel 12 --farm http://127.0.0.1:7400"),
+    ("diagnose", "relaysim farm diagnose 12 --farm http://127.0.0.1:7400"),
+    ("upload", "relaysim farm upload failure.bundle --farm http://127.0.0.1:7400"),
     ("prune", "relaysim farm prune --older-than 30d --farm http://127.0.0.1:7400"),
     ("copy-store", "relaysim farm copy-store --ledger-url postgres://relaysim@db1/relaysim --store-url s3://bucket"),
     ("completions", "relaysim completions bash > ~/.local/share/bash-completion/completions/relaysim"),
