@@ -117,6 +117,20 @@ impl BatchRow {
         }
         Ok(decode_members(&self.members)?.into_iter().map(|member| (member.cursor, member.verdict_count)).collect())
     }
+
+    /// Returns the verdicts of each batch whose position satisfies `is_selected`.
+    pub fn decode_batches(
+        self,
+        is_selected: impl Fn(&VerdictCursor) -> bool,
+    ) -> Result<Vec<(VerdictCursor, Vec<Verdict>)>, CampaignError> {
+        let batches = self.list_batches()?;
+        if !batches.iter().any(|(cursor, _)| is_selected(cursor)) {
+            return Ok(Vec::new());
+        }
+        let mut verdicts = self.decode_verdicts(true)?.into_iter();
+        let batches = batches.into_iter().map(|(cursor, count)| (cursor, verdicts.by_ref().take(count).collect()));
+        Ok(batches.filter(|(cursor, _)| is_selected(cursor)).collect())
+    }
 }
 
 /// Returns the verdicts of `rows` after the position of `start` and up to that of `end`, in commit order.
@@ -124,16 +138,7 @@ fn decode_page(rows: Vec<BatchRow>, start: VerdictCursor, end: VerdictCursor) ->
     let is_in_page = |cursor: &VerdictCursor| {
         start.get_position() < cursor.get_position() && cursor.get_position() <= end.get_position()
     };
-    let mut page = Vec::new();
-    for row in rows {
-        let batches = row.list_batches()?;
-        if batches.iter().any(|(cursor, _)| is_in_page(cursor)) {
-            let mut verdicts = row.decode_verdicts(true)?.into_iter();
-            let batches =
-                batches.into_iter().map(|(cursor, count)| (cursor, verdicts.by_ref().take(count).collect_vec()));
-            page.extend(batches.filter(|(cursor, _)| is_in_page(cursor)));
-        }
-    }
+    let mut page: Vec<_> = rows.into_iter().map(|row| row.decode_batches(is_in_page)).flatten_ok().try_collect()?;
     page.sort_by_key(|(cursor, _)| cursor.get_position());
     Ok(page.into_iter().flat_map(|(_, verdicts)| verdicts).collect())
 }

@@ -1,5 +1,6 @@
 //! The creation of campaigns. Requesting a stopped campaign again makes it active.
 
+use super::overlap::SubmissionError;
 use super::sql::{encode_seed, encode_text};
 use super::{Ledger, WriteTransaction};
 use crate::{
@@ -31,10 +32,29 @@ pub(super) fn encode_known_failures(known_failures: &KnownFailures) -> Option<St
 impl Ledger {
     /// Creates or resumes the campaign that `request` describes. Abandoned seeds get new attempts.
     pub async fn submit_campaign(&self, request: &CampaignRequest) -> Result<CampaignKey, CampaignError> {
-        let mut transaction = self.begin_scheduler_write().await?;
-        let response = transaction.submit_campaign(request, false).await?;
-        transaction.commit().await?;
-        Ok(response.campaign)
+        loop {
+            let transaction = self.begin_scheduler_write().await?;
+            if let Some((transaction, response)) = self.try_submission(transaction, request, false).await? {
+                return transaction.commit().await.map(|()| response.campaign);
+            }
+        }
+    }
+
+    /// Returns `None` if the submission must be repeated in a new transaction.
+    async fn try_submission(
+        &self,
+        mut transaction: WriteTransaction,
+        request: &CampaignRequest,
+        is_farm: bool,
+    ) -> Result<Option<(WriteTransaction, SubmissionResponse)>, CampaignError> {
+        match transaction.submit_campaign(request, is_farm).await {
+            Ok(response) => Ok(Some((transaction, response))),
+            Err(SubmissionError::LargeOverlap(range)) => {
+                transaction.rollback().await?;
+                self.sum_range(&range).await.map(|()| None)
+            }
+            Err(SubmissionError::Other(error)) => Err(error),
+        }
     }
 
     /// Like [`Self::submit_campaign`], for a registered build and with a canary. A repeated `idempotency_key` returns
@@ -59,25 +79,26 @@ impl Ledger {
     ) -> Result<SubmissionResponse, CampaignError> {
         // With the request in the key, a key that is reused for another request cannot return the wrong campaign.
         let key = blake3::hash(&serde_json::to_vec(&(idempotency_key, request))?).to_string();
-        let mut transaction = self.begin_scheduler_write().await?;
-        let query = sqlx::query_scalar::<_, String>("SELECT receipt FROM receipts WHERE idempotency_key = $1");
-        let response = match query.bind(&key).fetch_optional(&mut *transaction.connection).await? {
-            Some(response) => serde_json::from_str(&response)?,
-            None => {
-                super::retention::query_build_prefix(&mut transaction.connection, request.spec.build_id).await?;
-                let response = transaction.submit_campaign(request, true).await?;
-                let CampaignKey { id, result_set_id, .. } = response.campaign;
-                match trials {
-                    [] => transaction.start_canary(result_set_id, id).await?,
-                    _ => transaction.insert_trials(result_set_id, trials).await?,
-                }
-                transaction.get_scheduler().finish_campaigns();
-                let query =
-                    sqlx::query("INSERT INTO receipts VALUES ($1, $2, $3)").bind(&key).bind(response.campaign.id.0);
-                query.bind(serde_json::to_string(&response)?).execute(&mut *transaction.connection).await?;
-                response
+        let (mut transaction, response) = loop {
+            let mut transaction = self.begin_scheduler_write().await?;
+            let query = sqlx::query_scalar::<_, String>("SELECT receipt FROM receipts WHERE idempotency_key = $1");
+            if let Some(response) = query.bind(&key).fetch_optional(&mut *transaction.connection).await? {
+                transaction.commit().await?;
+                return Ok(serde_json::from_str(&response)?);
+            }
+            super::retention::query_build_prefix(&mut transaction.connection, request.spec.build_id).await?;
+            if let Some(submission) = self.try_submission(transaction, request, true).await? {
+                break submission;
             }
         };
+        let CampaignKey { id, result_set_id, .. } = response.campaign;
+        match trials {
+            [] => transaction.start_canary(result_set_id, id).await?,
+            _ => transaction.insert_trials(result_set_id, trials).await?,
+        }
+        transaction.get_scheduler().finish_campaigns();
+        let query = sqlx::query("INSERT INTO receipts VALUES ($1, $2, $3)").bind(&key).bind(id.0);
+        query.bind(serde_json::to_string(&response)?).execute(&mut *transaction.connection).await?;
         transaction.commit().await?;
         Ok(response)
     }
@@ -122,11 +143,22 @@ async fn query_spec(connection: &mut sqlx::AnyConnection, id: ResultSetId) -> Re
 }
 
 impl WriteTransaction {
-    pub(super) async fn submit_campaign(
+    /// Submits `request` to a farm, in a new result set.
+    pub(super) async fn submit_fresh_campaign(
+        &mut self,
+        request: CampaignRequest,
+    ) -> Result<SubmissionResponse, CampaignError> {
+        self.submit_campaign(&CampaignRequest { is_fresh: true, ..request }, true).await.map_err(|error| match error {
+            SubmissionError::LargeOverlap(_) => unreachable!("a new result set has no verdicts"),
+            SubmissionError::Other(error) => error,
+        })
+    }
+
+    async fn submit_campaign(
         &mut self,
         request: &CampaignRequest,
         is_farm: bool,
-    ) -> Result<SubmissionResponse, CampaignError> {
+    ) -> Result<SubmissionResponse, SubmissionError> {
         let set_id = self.find_or_create_result_set(request).await?;
         query_spec(&mut self.connection, set_id).await?;
         let query = sqlx::query_as(
@@ -149,12 +181,6 @@ impl WriteTransaction {
             hang_timeout: request.hang_timeout,
             run_timeout: request.run_timeout,
         };
-        if set_id.0 == self.revision {
-            self.load_scheduler().await?.insert_result_set(set_id, ResultSet::new(options.clone(), SeedSet::default()));
-        } else if !self.activate_result_set(set_id).await? {
-            return Err(CampaignError::InconsistentLedger(format!("its scheduler lacks the result set {}", set_id.0)));
-        }
-
         let mut campaign = Campaign::new(CampaignOptions {
             seeds: request.seeds,
             command_id: request.get_command_id().into(),
@@ -164,7 +190,16 @@ impl WriteTransaction {
             known_failures: request.known_failures.clone(),
             canary_of: None,
         });
+        // A rollback keeps the cached scheduler only until that is loaded.
         let totals = self.count_existing_verdicts(set_id, &mut campaign).await?;
+        self.delete_partial_totals(set_id, request.seeds).await?;
+        if set_id.0 == self.revision {
+            self.load_scheduler().await?.insert_result_set(set_id, ResultSet::new(options.clone(), SeedSet::default()));
+        } else if !self.activate_result_set(set_id).await? {
+            let message = format!("its scheduler lacks the result set {}", set_id.0);
+            return Err(CampaignError::InconsistentLedger(message).into());
+        }
+
         let resumed_count = campaign.passed_count + campaign.failed_count;
         let id;
         (id, campaign.canary_bundle_key) = self.upsert_campaign(set_id, request, resumed_count).await?;

@@ -123,7 +123,7 @@ impl Ledger {
                     RunRequest::DEFAULT_HANG_TIMEOUT,
                 )
             };
-            transaction.submit_campaign(&request, true).await?;
+            transaction.submit_fresh_campaign(request).await?;
         }
         transaction.commit().await
     }

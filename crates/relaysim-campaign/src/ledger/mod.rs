@@ -20,6 +20,7 @@ mod import;
 mod merging;
 mod mismatches;
 mod objects;
+mod overlap;
 mod rechecks;
 mod resumption;
 mod retention;
@@ -55,7 +56,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use totals::CampaignTotals;
 
 /// The schema's versions, from 1.
-const MIGRATIONS: [(&str, &str); 10] = [
+const MIGRATIONS: [(&str, &str); 11] = [
     ("create ledger", include_str!("../../migrations/0001_create_ledger.sql")),
     ("add farm", include_str!("../../migrations/0002_add_farm.sql")),
     ("add mismatches", include_str!("../../migrations/0003_add_mismatches.sql")),
@@ -66,6 +67,7 @@ const MIGRATIONS: [(&str, &str); 10] = [
     ("add audited workers", include_str!("../../migrations/0008_add_audited_workers.sql")),
     ("store batches", include_str!("../../migrations/0009_store_batches.sql")),
     ("add diagnoses", include_str!("../../migrations/0010_add_diagnoses.sql")),
+    ("add partial totals", include_str!("../../migrations/0011_add_partial_totals.sql")),
 ];
 
 const LOCK_NOTICE_DELAY: Duration = Duration::from_secs(3);
@@ -334,6 +336,10 @@ async fn prepare_connection(
 }
 
 impl WriteTransaction {
+    async fn rollback(self) -> Result<(), CampaignError> {
+        Ok(self.connection.rollback().await?)
+    }
+
     async fn commit(mut self) -> Result<(), CampaignError> {
         if self.cache.is_some() {
             self.save_scheduler().await?;

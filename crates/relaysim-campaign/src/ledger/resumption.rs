@@ -4,6 +4,7 @@
 //! campaign therefore gets a result set that is not shared, and that only an equal request resumes.
 
 use super::WriteTransaction;
+use super::overlap::SubmissionError;
 use super::sql::{decode_seed, encode_seed, implement_from_row};
 use crate::{CampaignError, CampaignRequest, CampaignSpec, ResultSetId};
 use relaysim_scheduler::{Campaign, CampaignOptions};
@@ -60,7 +61,7 @@ impl WriteTransaction {
     pub(super) async fn find_or_create_result_set(
         &mut self,
         request: &CampaignRequest,
-    ) -> Result<ResultSetId, CampaignError> {
+    ) -> Result<ResultSetId, SubmissionError> {
         let campaigns = if request.is_fresh { Vec::new() } else { self.load_resumable_campaigns(request).await? };
         let verification_ppm = i64::from(request.verification_rate.parts_per_million);
         let accepts_other_seeds = |campaign: &&ExistingCampaign| {
@@ -111,7 +112,7 @@ impl WriteTransaction {
         &mut self,
         id: ResultSetId,
         request: &CampaignRequest,
-    ) -> Result<bool, CampaignError> {
+    ) -> Result<bool, SubmissionError> {
         let verification_ppm = i64::from(request.verification_rate.parts_per_million);
         let [request_first_seed, request_last_seed] = [request.seeds.first(), request.seeds.last()].map(encode_seed);
         let query = sqlx::query_as::<_, (i64, String, String, i64, i64)>(

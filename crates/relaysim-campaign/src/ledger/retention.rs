@@ -206,6 +206,7 @@ impl WriteTransaction {
                     ("DELETE FROM campaigns WHERE id = $1", id),
                     ("DELETE FROM inactive_result_sets WHERE id = $1", result_set_id),
                     ("DELETE FROM verdict_mismatches WHERE result_set_id = $1", result_set_id),
+                    ("DELETE FROM partial_totals WHERE result_set_id = $1", result_set_id),
                     ("DELETE FROM damaged_verdicts WHERE result_set_id = $1", result_set_id),
                     // No request resumes a result set without a digest.
                     ("UPDATE result_sets SET spec_digest = '' WHERE id = $1", result_set_id),

@@ -11,7 +11,7 @@ use sqlx::{Any, AssertSqlSafe, Row};
 /// SQLite resolves each `$N` by a linear search, so the time to prepare a statement is quadratic in its rows.
 const MAX_ROWS_PER_INSERT: usize = 64;
 
-type Query = sqlx::query::Query<'static, Any, AnyArguments>;
+pub(super) type Query = sqlx::query::Query<'static, Any, AnyArguments>;
 
 /// Implements `FromRow` by reading each field in `columns` from the column of that name. `as` names a field's newtype.
 ///

@@ -1,19 +1,17 @@
 //! The totals of each campaign, and the columns of `campaigns` that repeat the scheduler's state for readers.
 
-use super::batches::{BatchRow, FAILURE_CONDITION, ROW_COLUMNS, SEED_CONDITION, visit_rows};
-use super::sql::{decode_seed, encode_seed, encode_text};
+use super::sql::encode_text;
 use super::{Ledger, WriteTransaction};
-use crate::{CampaignError, CampaignId, ResultSetId, SeedRange};
-use futures_util::TryStreamExt;
+use crate::{CampaignError, CampaignId};
 use itertools::Itertools;
 use relaysim_format::{Expectations, Verdict};
 use relaysim_report::CampaignSummary;
-use relaysim_scheduler::{AcceptedBatch, Campaign, CampaignState, SeedSet, decode_record, encode_record};
-use sqlx::{AssertSqlSafe, FromRow, Row};
-use std::ops::RangeInclusive;
+use relaysim_scheduler::{AcceptedBatch, CampaignState, SeedSet, decode_record, encode_record};
+use serde::{Deserialize, Serialize};
+use sqlx::AssertSqlSafe;
 
 /// A row of `campaign_totals`, or an addition to one.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct CampaignTotals {
     pub passes: CampaignSummary,
     /// Those of the failures. `passes` has its own.
@@ -101,86 +99,6 @@ impl WriteTransaction {
             Ok(query.bind(id.0).bind(serde_json::to_string(&expectations)?).bind(encode_record(&totals.passes)))
         })
         .await
-    }
-
-    /// Counts the verdicts that the result set has in the range of the new `campaign`, and returns their totals.
-    pub(super) async fn count_existing_verdicts(
-        &mut self,
-        set_id: ResultSetId,
-        campaign: &mut Campaign,
-    ) -> Result<CampaignTotals, CampaignError> {
-        let seeds = campaign.options.seeds;
-        let (mut totals, summed_seeds) = self.load_contained_totals(set_id, seeds).await?.unwrap_or_default();
-        let range = seeds.first()..=seeds.last();
-        for gap in summed_seeds.list_gaps(&range).collect_vec() {
-            self.sum_passes(set_id, gap, &mut totals).await?;
-        }
-        campaign.passed_count = totals.passes.count_verdicts();
-        if campaign.options.known_failures.causes.is_empty() {
-            // Without known failures, a campaign with a failure is not vacuous, whatever its expectations.
-            let query =
-                sqlx::query_scalar(AssertSqlSafe(format!("SELECT COUNT(*) FROM batches WHERE {FAILURE_CONDITION}")));
-            let query = query.bind(set_id.0).bind(encode_seed(seeds.first())).bind(encode_seed(seeds.last()));
-            campaign.failed_count = i64::cast_unsigned(query.fetch_one(&mut *self.connection).await?);
-            return Ok(totals);
-        }
-        visit_rows(&mut self.connection, FAILURE_CONDITION, (set_id, &range), |row| {
-            for verdict in row.decode_verdicts(false)? {
-                totals.add_verdict(&verdict);
-                verdict.outcome.failure.iter().for_each(|failure| campaign.add_failure(failure));
-            }
-            Ok(())
-        })
-        .await?;
-        Ok(totals)
-    }
-
-    /// Returns the totals and the seeds of the campaign within `seeds` that has the most passes.
-    async fn load_contained_totals(
-        &mut self,
-        set_id: ResultSetId,
-        seeds: SeedRange,
-    ) -> Result<Option<(CampaignTotals, SeedSet)>, CampaignError> {
-        let query = sqlx::query_as::<_, (String, String, Vec<u8>)>(
-            "SELECT first_seed, last_seed, passes FROM campaigns JOIN campaign_totals ON campaign_id = id
-             WHERE result_set_id = $1 AND first_seed >= $2 AND last_seed <= $3 ORDER BY passed_count DESC LIMIT 1",
-        );
-        let query = query.bind(set_id.0).bind(encode_seed(seeds.first())).bind(encode_seed(seeds.last()));
-        let Some((first_seed, last_seed, passes)) = query.fetch_optional(&mut *self.connection).await? else {
-            return Ok(None);
-        };
-        let seeds = SeedSet::from(decode_seed(&first_seed)?..=decode_seed(&last_seed)?);
-        // Damaged totals are computed again.
-        Ok(decode_record(&passes).ok().map(|passes| (CampaignTotals { passes, ..Default::default() }, seeds)))
-    }
-
-    async fn sum_passes(
-        &mut self,
-        set_id: ResultSetId,
-        seeds: RangeInclusive<u64>,
-        totals: &mut CampaignTotals,
-    ) -> Result<(), CampaignError> {
-        let is_summed = "first_seed >= $2 AND last_seed <= $3 AND LENGTH(totals) > 0";
-        let columns = ROW_COLUMNS
-            .replace("verdicts", &format!("CASE WHEN {is_summed} THEN totals ELSE verdicts END AS verdicts"));
-        let query = sqlx::query(AssertSqlSafe(format!(
-            "SELECT {columns}, CAST(CASE WHEN {is_summed} THEN 1 ELSE 0 END AS BIGINT) AS is_summed
-             FROM batches WHERE {SEED_CONDITION} AND failure_kind IS NULL"
-        )));
-        let query = query.bind(set_id.0).bind(encode_seed(*seeds.start())).bind(encode_seed(*seeds.end()));
-        let mut rows = query.fetch(&mut *self.connection);
-        while let Some(row) = rows.try_next().await? {
-            let batch = BatchRow::from_row(&row)?;
-            if row.try_get::<i64, _>("is_summed")? == 1 {
-                totals.passes.merge(&decode_record(&batch.verdicts)?);
-            } else {
-                let verdicts = batch.decode_verdicts(true)?.into_iter();
-                verdicts
-                    .filter(|verdict| seeds.contains(&verdict.seed))
-                    .for_each(|verdict| totals.add_verdict(&verdict));
-            }
-        }
-        Ok(())
     }
 
     pub(super) async fn save_campaign_states(&mut self) -> Result<(), CampaignError> {

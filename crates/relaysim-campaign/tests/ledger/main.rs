@@ -9,6 +9,7 @@ mod farm;
 mod history;
 mod import;
 mod merging;
+mod overlap;
 mod postgresql;
 
 mod retention;

@@ -103,12 +103,17 @@ impl Campaign {
 
     /// Counts a failed verdict.
     pub fn add_failure(&mut self, failure: &FailureCause) {
-        self.failed_count += 1;
-        let known_failures = &self.options.known_failures;
-        if !known_failures.causes.is_empty()
-            && let Some(index) = known_failures.find_index(&CauseKey::new(failure))
-        {
-            *self.known_failure_counts.entry(index).or_default() += 1;
+        match self.options.known_failures.causes.is_empty() {
+            true => self.failed_count += 1,
+            false => self.add_failures(&CauseKey::new(failure), 1),
+        }
+    }
+
+    /// Counts `count` failed verdicts with one `cause`.
+    pub fn add_failures(&mut self, cause: &CauseKey, count: u64) {
+        self.failed_count += count;
+        if let Some(index) = self.options.known_failures.find_index(cause) {
+            *self.known_failure_counts.entry(index).or_default() += count;
         }
     }
 
