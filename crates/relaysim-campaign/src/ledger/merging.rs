@@ -2,20 +2,58 @@
 //!
 //! A merged row has a later revision than its members, and lists their positions. So each verdict keeps its position
 //! in the commit order, and a reader's cursor stays valid. A merge takes every small row of an earlier revision,
-//! so a member is in the first merged row of a later revision than its own.
+//! and no medium one that precedes the last merge. So a member is in the first merged row of a later revision than its own.
 
-use super::WriteTransaction;
 use super::batches::{BatchRow, NewRow, ROW_COLUMNS, VerdictCursor};
+use super::{WriteTransaction, Writer};
 use crate::{CampaignError, ResultSetId};
 use futures_util::TryStreamExt;
 use itertools::Itertools;
 use relaysim_scheduler::{AcceptedBatch, EncodedPasses, PassEncoder, ResultSet, decode_record, encode_record};
 use sqlx::AssertSqlSafe;
+use std::time::Instant;
 
 /// A row with fewer passes is small. The index `small_batches` has the same number.
 const MIN_PASS_COUNT: u64 = 16;
-/// The small rows of an active result set are merged once they have this many passes.
+/// Another row with fewer passes is medium. It takes up to 140 bytes per pass in SQLite's pages.
+const MIN_LARGE_PASS_COUNT: u64 = 128;
+/// The rows of an active result set are merged once they have this many passes.
 const MERGED_PASS_COUNT: u64 = 256;
+/// Medium rows that arrive faster stay as they are, so that their merges hold the lock for at most 5% of the time.
+const MAX_MEDIUM_PASSES_PER_SECOND: f64 = 2000.0;
+
+/// What this process has stored of a result set since its last merge. It only triggers the next.
+#[derive(Debug)]
+pub(super) struct UnmergedRows {
+    first_revision: i64,
+    small_pass_count: u64,
+    medium_pass_count: u64,
+}
+
+/// The number of passes in medium rows that this process can merge now.
+#[derive(Debug)]
+pub(super) struct MergeBudget {
+    pass_count: f64,
+    update_time: Instant,
+}
+
+impl Default for MergeBudget {
+    fn default() -> Self {
+        Self { pass_count: MAX_MEDIUM_PASSES_PER_SECOND, update_time: Instant::now() }
+    }
+}
+
+impl MergeBudget {
+    /// Returns whether it had `pass_count` passes.
+    fn take_passes(&mut self, pass_count: u64) -> bool {
+        let elapsed_time = std::mem::replace(&mut self.update_time, Instant::now()).elapsed();
+        self.pass_count += elapsed_time.as_secs_f64() * MAX_MEDIUM_PASSES_PER_SECOND;
+        self.pass_count = self.pass_count.min(MAX_MEDIUM_PASSES_PER_SECOND);
+        let has_passes = self.pass_count >= pass_count as f64;
+        self.pass_count -= if has_passes { pass_count as f64 } else { 0.0 };
+        has_passes
+    }
+}
 
 /// A row that a merged one has replaced.
 pub(super) struct Member {
@@ -48,49 +86,82 @@ pub(super) fn decode_members(bytes: &[u8]) -> Result<Vec<Member>, CampaignError>
 impl WriteTransaction {
     pub(super) fn count_small_batches(&mut self, batches: &[AcceptedBatch]) {
         for AcceptedBatch { result_set_id, batch } in batches {
-            if let count @ 1..MIN_PASS_COUNT = batch.passed_seeds.count_seeds() {
-                *self.writer.unmerged_pass_counts.entry(*result_set_id).or_default() += count;
+            if let count @ 1..MIN_LARGE_PASS_COUNT = batch.passed_seeds.count_seeds() {
+                let new_rows =
+                    UnmergedRows { first_revision: self.revision, small_pass_count: 0, medium_pass_count: 0 };
+                let rows = self.writer.unmerged_rows.entry(*result_set_id).or_insert(new_rows);
+                *if count < MIN_PASS_COUNT { &mut rows.small_pass_count } else { &mut rows.medium_pass_count } += count;
             }
         }
     }
 
-    /// Merges the small rows of the result sets that have enough, or have just become inactive.
+    /// Merges the rows of the result sets that have enough, or have just become inactive.
     pub(super) async fn merge_small_batches(
         &mut self,
         inactive_sets: &[(ResultSetId, ResultSet)],
     ) -> Result<(), CampaignError> {
         let scheduler = &self.cache.as_ref().expect("the transaction has loaded the scheduler").scheduler;
-        let counts = (self.writer.unmerged_pass_counts)
-            .extract_if(.., |id, count| *count >= MERGED_PASS_COUNT || scheduler.get_result_set(*id).is_none());
-        let mut ids = Vec::from_iter(counts.filter(|(_, count)| *count >= MIN_PASS_COUNT).map(|(id, _)| id));
+        let is_inactive = |id| scheduler.get_result_set(id).is_none();
+        let (Writer { unmerged_rows, merge_budget, .. }, mut merges) = (&mut *self.writer, Vec::new());
+        unmerged_rows.retain(|&id, rows| {
+            let min_count = if is_inactive(id) { MIN_PASS_COUNT } else { MERGED_PASS_COUNT };
+            if rows.small_pass_count + rows.medium_pass_count < min_count {
+                return !is_inactive(id);
+            }
+            let has_budget = merge_budget.take_passes(rows.medium_pass_count);
+            if has_budget || rows.small_pass_count >= min_count {
+                merges.push((id, if has_budget { rows.first_revision } else { self.revision }));
+                rows.small_pass_count = 0;
+            }
+            (rows.first_revision, rows.medium_pass_count) = (self.revision, 0);
+            !is_inactive(id)
+        });
         // Nobody reads a list of trials again.
-        ids.retain(|id| !inactive_sets.iter().any(|(other_id, other)| other_id == id && other.options().has_trials()));
-        for id in ids {
-            self.merge_rows(id).await?;
+        merges.retain(|(id, _)| {
+            !inactive_sets.iter().any(|(other_id, other)| other_id == id && other.options().has_trials())
+        });
+        for (id, first_medium_revision) in merges {
+            self.merge_rows(id, first_medium_revision).await?;
         }
         Ok(())
     }
 
-    async fn merge_rows(&mut self, id: ResultSetId) -> Result<(), CampaignError> {
-        let condition = format!(
-            "result_set_id = $1 AND revision < $2 AND failure_kind IS NULL AND verdict_count < {MIN_PASS_COUNT}"
+    async fn merge_rows(&mut self, id: ResultSetId, first_medium_revision: i64) -> Result<(), CampaignError> {
+        let query = sqlx::query_scalar::<_, i64>(
+            "SELECT revision FROM batches WHERE result_set_id = $1 AND LENGTH(members) > 0 ORDER BY revision DESC LIMIT 1",
         );
-        let sql = format!("SELECT {ROW_COLUMNS} FROM batches WHERE {condition} ORDER BY revision, first_seed");
-        let query = sqlx::query_as::<_, BatchRow>(AssertSqlSafe(sql)).bind(id.0).bind(self.revision);
+        let last_merge_revision = query.bind(id.0).fetch_optional(&mut *self.connection).await?.unwrap_or(0);
+        let common = "result_set_id = $1 AND revision >= $2 AND revision < $3 AND failure_kind IS NULL";
+        // Each has its own index.
+        let conditions = [
+            (format!("{common} AND verdict_count < {MIN_PASS_COUNT}"), 0),
+            (
+                format!(
+                    "{common} AND verdict_count >= {MIN_PASS_COUNT} AND verdict_count < {MIN_LARGE_PASS_COUNT}
+                     AND LENGTH(members) = 0"
+                ),
+                first_medium_revision.max(last_merge_revision),
+            ),
+        ];
         let (mut encoder, mut members, mut seeds) = (PassEncoder::default(), Vec::new(), Vec::new());
-        let mut rows = query.fetch(&mut *self.connection);
-        while let Some(row) = rows.try_next().await? {
-            let row_seeds = encoder.add_passes(&EncodedPasses(row.verdicts.clone())).unwrap_or_default();
-            // Clients report a damaged row, so it stays as it is.
-            let Ok(cursor) = row.check_seeds(&row_seeds).and_then(|()| row.to_cursor()) else { return Ok(()) };
-            members.push(Member { cursor, verdict_count: row_seeds.len() });
-            seeds.extend(row_seeds);
+        for (condition, first_revision) in &conditions {
+            let sql = format!("SELECT {ROW_COLUMNS} FROM batches WHERE {condition} ORDER BY revision, first_seed");
+            let query = sqlx::query_as::<_, BatchRow>(AssertSqlSafe(sql)).bind(id.0);
+            let mut rows = query.bind(first_revision).bind(self.revision).fetch(&mut *self.connection);
+            while let Some(row) = rows.try_next().await? {
+                let row_seeds = encoder.add_passes(&EncodedPasses(row.verdicts.clone())).unwrap_or_default();
+                // Clients report a damaged row, so it stays as it is.
+                let Ok(cursor) = row.check_seeds(&row_seeds).and_then(|()| row.to_cursor()) else { return Ok(()) };
+                members.push(Member { cursor, verdict_count: row_seeds.len() });
+                seeds.extend(row_seeds);
+            }
         }
-        drop(rows);
         let bounds = seeds.iter().copied().minmax().into_option().filter(|_| seeds.len() as u64 >= MIN_PASS_COUNT);
         let Some((first_seed, last_seed)) = bounds else { return Ok(()) };
-        let query = sqlx::query(AssertSqlSafe(format!("DELETE FROM batches WHERE {condition}")));
-        query.bind(id.0).bind(self.revision).execute(&mut *self.connection).await?;
+        for (condition, first_revision) in conditions {
+            let query = sqlx::query(AssertSqlSafe(format!("DELETE FROM batches WHERE {condition}"))).bind(id.0);
+            query.bind(first_revision).bind(self.revision).execute(&mut *self.connection).await?;
+        }
         self.insert_batch_rows(&[NewRow {
             result_set_id: id,
             seeds: first_seed..=last_seed,

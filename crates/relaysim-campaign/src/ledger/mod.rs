@@ -118,8 +118,8 @@ pub(crate) struct Writer {
     cache: Option<CachedScheduler>,
     handover: SchedulerHandover,
     heartbeats: DeferredHeartbeats,
-    /// The passes that this process has stored in small rows since their last merge. It only triggers the next.
-    unmerged_pass_counts: BTreeMap<ResultSetId, u64>,
+    unmerged_rows: BTreeMap<ResultSetId, merging::UnmergedRows>,
+    merge_budget: merging::MergeBudget,
 }
 
 /// A connection pool to a ledger. Any number of processes can use one ledger.

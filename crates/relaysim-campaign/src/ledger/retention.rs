@@ -267,7 +267,7 @@ impl WriteTransaction {
     }
 
     /// Shrinks the file of a SQLite ledger by a bounded amount. Returns whether it can have further free pages.
-    async fn release_free_pages(&mut self) -> Result<bool, CampaignError> {
+    pub(super) async fn release_free_pages(&mut self) -> Result<bool, CampaignError> {
         let Some(pragma) = self.dialect.vacuum_pragma else { return Ok(false) };
         if count_pages(&mut self.connection).await?.0 > MAX_SEARCHED_PAGE_COUNT {
             return Ok(false);

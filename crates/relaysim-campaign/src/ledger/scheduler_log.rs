@@ -229,7 +229,9 @@ impl WriteTransaction {
         let cache = self.cache.as_mut().expect("the transaction has loaded the scheduler");
         let Some(mut changes) = cache.scheduler.take_changes() else { return Ok(()) };
         let max_log_bytes = MIN_LOG_BYTES.max(MAX_LOG_GROWTH_FACTOR * cache.snapshot_bytes);
-        let is_snapshot = cache.position.0 == 0 || cache.log_bytes + changes.len() > max_log_bytes;
+        // An idle ledger keeps neither a log nor free pages, which would be most of a small one.
+        let has_become_idle = !inactive_sets.is_empty() && cache.scheduler.list_result_sets().next().is_none();
+        let is_snapshot = has_become_idle || cache.position.0 == 0 || cache.log_bytes + changes.len() > max_log_bytes;
         if is_snapshot {
             changes = cache.scheduler.take_snapshot();
             sqlx::query("DELETE FROM scheduler_log").execute(&mut *self.connection).await?;
@@ -239,6 +241,9 @@ impl WriteTransaction {
         cache.add_row(&row);
         let query = sqlx::query("INSERT INTO scheduler_log VALUES ($1, $2, $3, $4)").bind(row.revision).bind(row.nonce);
         query.bind(row.is_snapshot).bind(row.changes).execute(&mut *self.connection).await?;
+        if has_become_idle {
+            self.release_free_pages().await?;
+        }
         Ok(())
     }
 }

@@ -65,6 +65,30 @@ async fn every_earlier_cursor_continues_with_the_same_verdicts() {
     }
 }
 
+/// The worker reports 40 passes at a time, and in each fifth request only 3.
+#[tokio::test]
+async fn medium_rows_are_merged_with_small_ones() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let campaign = fixture.submit_seeds("0..1500").await;
+    let (mut queue, mut expected, mut cursors) = (Vec::<Task>::new(), Vec::new(), vec![(VerdictCursor::default(), 0)]);
+    for request_index in 0.. {
+        let count = queue.len().min(if request_index % 5 == 0 { 3 } else { 40 });
+        let results = queue.drain(..count).map(|task| (task.id, create_short_pass(task.id.seed))).collect();
+        queue.extend(list_tasks(fixture.send_request("a", results, queue.is_empty().into()).await));
+        let (verdicts, positions) = fixture.read_pages(&campaign, cursors.last().unwrap().0).await;
+        expected.extend(verdicts);
+        cursors.push((positions.last().unwrap().0, expected.len()));
+        if queue.is_empty() {
+            break;
+        }
+    }
+    assert!(expected.iter().map(|verdict| verdict.seed).eq(0..1500));
+    assert!(fixture.count_pass_rows().await < 12);
+    for (cursor, verdict_count) in cursors {
+        assert!(fixture.read_pages(&campaign, cursor).await.0 == expected[verdict_count..], "{cursor:?}");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reader_beside_merges_gets_each_verdict_once() {
     let fixture = Fixture::new(LONG_LEASES).await;

@@ -70,6 +70,16 @@ async fn idle_polls_write_nothing() {
     assert_eq!(fixture.submit_seeds("7").await.id.0, 2);
 }
 
+#[tokio::test]
+async fn idle_ledger_has_only_a_snapshot() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    fixture.submit_seeds("0..10").await;
+    fixture.run_available_seeds("a", 1, |seed| create_pass(seed, "a")).await;
+    let pool = sqlx::AnyPool::connect(&fixture.url).await.unwrap();
+    let flags: Vec<i64> = sqlx::query_scalar("SELECT is_snapshot FROM scheduler_log").fetch_all(&pool).await.unwrap();
+    assert_eq!(flags, [1]);
+}
+
 const DAMAGE_SQL: &str = "UPDATE scheduler_log SET changes = SUBSTR(changes, 1, 3)";
 
 /// The error of a damaged log shows when that is read.
