@@ -168,8 +168,14 @@ async fn main() -> anyhow::Result<()> {
     for index in 0..workload.arguments.worker_count {
         let name = format!("load{}x{index}", std::process::id());
         let runner = workload.arguments.runner.clone();
-        let options =
-            WorkerOptions { name, job_count: NonZeroUsize::MIN, memory_bytes: 0, runner, local_campaign: None };
+        let options = WorkerOptions {
+            name,
+            job_count: NonZeroUsize::MIN,
+            memory_bytes: 0,
+            host_id: 0,
+            runner,
+            local_campaign: None,
+        };
         let client = create_client()?;
         client.select_random_coordinator();
         let worker = Worker::new(

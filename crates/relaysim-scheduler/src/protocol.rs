@@ -124,6 +124,9 @@ pub struct WorkerDescription {
     pub core_count: u32,
     /// The memory per core, or 0 if that is unknown.
     pub memory_bytes: u64,
+    /// Equal for the workers that share a kernel, or 0 if that is unknown.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub host_id: u32,
     /// For the worker of a local campaign: that campaign. Such a worker gets no other seeds, and no quarantine.
     #[serde(default, skip_serializing_if = "is_default")]
     pub scope: Option<CampaignId>,

@@ -34,6 +34,12 @@ pub fn get_host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 
+/// Returns the first 32 bits of the random ID that Linux draws at each boot, or 0 on another system.
+pub fn read_host_id() -> u32 {
+    let text = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    uuid::Uuid::try_parse(text.trim()).unwrap_or_default().as_fields().0
+}
+
 /// Returns the memory of the machine or the limit of the container, or 0 if neither is known.
 pub fn read_memory_bytes() -> u64 {
     #[cfg(target_os = "linux")]

@@ -1,7 +1,7 @@
 //! `farm worker`.
 
 use super::connection::{ConnectionArguments, create_client};
-use super::service::{get_host_name, prepare_service, read_memory_bytes};
+use super::service::{get_host_name, prepare_service, read_host_id, read_memory_bytes};
 use crate::exit::{CommandError, CommandResult, ExitStatus};
 use crate::run::{count_cores, parse_job_count};
 use anyhow::Context;
@@ -52,6 +52,7 @@ pub async fn execute_command(arguments: Arguments) -> CommandResult {
         job_count: arguments.job_count.unwrap_or_else(count_cores),
         runner: arguments.runner,
         memory_bytes: read_memory_bytes(),
+        host_id: read_host_id(),
         local_campaign: None,
     };
     tracing::info!("worker {} started with --jobs {}", options.name, options.job_count);

@@ -216,6 +216,7 @@ impl Arguments {
             job_count: self.job_count.or(run_count).unwrap_or(NonZeroUsize::MIN),
             runner: self.runner.clone(),
             memory_bytes: 0,
+            host_id: 0,
             local_campaign: None,
         }
     }

@@ -31,6 +31,8 @@ pub struct WorkerOptions {
     pub job_count: NonZeroUsize,
     /// The memory of the machine, or 0 if that is unknown.
     pub memory_bytes: u64,
+    /// Equal for the workers that share a kernel, or 0 if that is unknown.
+    pub host_id: u32,
     /// The command that wraps each execution.
     pub runner: Option<RunnerCommand>,
     /// The local campaign that it serves. Then it returns when that stops, or when too many attempts fail in a row.
@@ -64,6 +66,7 @@ impl<C: Coordinator> Worker<C> {
             session_id,
             core_count: job_count as u32,
             memory_bytes: options.memory_bytes / job_count as u64,
+            host_id: options.host_id,
             scope: options.local_campaign,
         });
         let (build_event_sender, build_events) = mpsc::unbounded_channel();

@@ -123,13 +123,16 @@ pub struct Scheduler {
     effects: Effects,
     /// The executions of decided seeds, which wait for a [`VerdictQuery`].
     late_executions: BTreeMap<ResultSetId, BTreeMap<u64, Vec<Execution>>>,
+    /// Whether the live workers differ in their `host_id`. Each grant computes it.
+    has_several_hosts: bool,
 }
 
 impl Scheduler {
     /// Creates a scheduler without campaigns. `random_seed` gives the nonces of its leases, so it must be new.
     pub fn new(policy: LeasePolicy, random_seed: u64) -> Self {
-        let (state, stored_clock, effects, late_executions) = Default::default();
-        Self { state, stored_clock, policy, random: fastrand::Rng::with_seed(random_seed), effects, late_executions }
+        let (state, stored_clock, effects, late_executions, has_several_hosts) = Default::default();
+        let random = fastrand::Rng::with_seed(random_seed);
+        Self { state, stored_clock, policy, random, effects, late_executions, has_several_hosts }
     }
 
     /// Replaces the policy.

@@ -2,9 +2,9 @@
 
 use super::Scheduler;
 use super::attempts::has_more_memory;
-use super::result_set::OpenSeed;
+use super::result_set::{OpenSeed, ResultSet};
 use super::workers::Worker;
-use crate::{Execution, Resolution, ResultSetId, get_machine_name, resolve_seed};
+use crate::{Execution, Requirement, Resolution, ResultSetId, get_machine_name, resolve_seed};
 
 /// A seed waits for a preferred worker for this time plus 1.5 times the wall time of its last execution.
 const WAIT_MARGIN_MS: i64 = 5000;
@@ -62,6 +62,23 @@ impl Scheduler {
         workers.into_iter().map(get_core_count).max().unwrap_or(0)
     }
 
+    /// Returns whether `worker` would verify the open `seed` on the host of its first execution, although another
+    /// host can still take it. Two workers with different names can share a processor and a kernel.
+    fn waits_for_other_host(&self, result_set: &ResultSet, seed: u64, worker: &Worker) -> bool {
+        let (open_seed, host_id) = (&result_set.open_seeds[&seed], worker.description.host_id);
+        let is_on_host = |name| self.state.workers.get(name).is_some_and(|other| other.description.host_id == host_id);
+        self.has_several_hosts
+            && host_id != 0
+            && match (&open_seed.executions[..], &open_seed.holders[..]) {
+                ([first], []) => is_on_host(&first.outcome.worker) && !self.is_overdue(open_seed),
+                ([], [token]) => {
+                    result_set.options.get_requirement(seed) == Requirement::ConfirmAll
+                        && is_on_host(&result_set.leases[token].worker)
+                }
+                _ => false,
+            }
+    }
+
     /// Returns whether `worker` should get the open `seed`. If it `is_idle`, it has nothing else to run.
     pub(super) fn is_suitable(&self, set_id: ResultSetId, seed: u64, worker: &Worker, is_idle: bool) -> bool {
         let (result_set, scope) = (self.get_set(set_id), worker.description.scope);
@@ -106,6 +123,10 @@ impl Scheduler {
             && !self.get_health_set(set_id).is_quarantined(&preferred.description.name)
         {
             return preferred.description == worker.description || self.is_overdue(open_seed);
+        }
+
+        if matches!(resolution, Resolution::Execute(_)) && self.waits_for_other_host(result_set, seed, worker) {
+            return false;
         }
 
         let failed_memory_bytes = attempts.failures.iter().map(|failure| failure.memory_bytes).max().unwrap_or(0);

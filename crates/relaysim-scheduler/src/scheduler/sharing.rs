@@ -5,6 +5,7 @@ use super::result_set::RunTimes;
 use super::{ResultSet, Scheduler};
 use crate::seed_set::{count_range, to_range};
 use crate::{CampaignId, ExchangeRequest, Requirement, ResultSetId, get_machine_name};
+use itertools::Itertools;
 use relaysim_format::BuildId;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -259,13 +260,15 @@ impl Scheduler {
         }
         self.random.shuffle(&mut shares);
         let mut shares = Shares { shares, commands, live_worker_count: 0, live_core_count: 0, max_core_count: 0 };
-        for worker in
-            self.state.workers.values().filter(|worker| self.is_live(worker) && worker.description.scope.is_none())
-        {
+        let workers =
+            self.state.workers.values().filter(|worker| self.is_live(worker) && worker.description.scope.is_none());
+        let has_several_hosts = !workers.clone().map(|worker| worker.description.host_id).all_equal();
+        for worker in workers {
             shares.live_worker_count += 1;
             shares.live_core_count = shares.live_core_count.saturating_add(worker.description.core_count);
             shares.max_core_count = shares.max_core_count.max(worker.description.core_count);
         }
+        self.has_several_hosts = has_several_hosts;
         shares
     }
 }

@@ -536,3 +536,25 @@ fn failing_larger_worker_does_not_use_up_the_attempts_of_a_sharded_seed() {
     assert!(fixture.acquire_leases(FAULTY.0, 4).is_empty());
     assert_eq!(fixture.acquire_seeds("small", 2), [7]);
 }
+
+/// The checker allows a quarantine after nine seeds in exactly this case.
+#[test]
+fn seed_counts_against_a_worker_again_only_after_it_was_reopened() {
+    for is_reopened in [false, true] {
+        let fixture = Fixture::new(LeasePolicy { max_attempt_count: 10, ..LONG_LEASES });
+        let campaign = fixture.submit_seeds("0..9");
+        for task in fixture.acquire_leases("broken", 9) {
+            fixture.send_result("broken", task.id, create_error("no space"));
+        }
+        if is_reopened {
+            let id = fixture.acquire_leases("a", 1)[0].id;
+            assert!(fixture.send_result("a", id, create_pass(0, "a")));
+            assert!(!fixture.send_result("slow", id, create_saved_failure("slow", FailureKind::Hang)));
+        }
+        let task = fixture.acquire_leases("broken", 1).remove(0);
+        assert_eq!((task.id.seed, task.has_verdict()), (0, is_reopened));
+        assert!(fixture.list_quarantined_workers(&campaign).is_empty());
+        fixture.send_result("broken", task.id, create_error("no space"));
+        assert_eq!(fixture.list_quarantined_workers(&campaign).len(), usize::from(is_reopened));
+    }
+}

@@ -277,6 +277,27 @@ fn rerun_goes_to_another_machine_where_there_is_one() {
 }
 
 #[test]
+fn rerun_waits_a_bounded_time_for_another_host() {
+    for (other_host_id, step_minutes, expected_worker) in [(2, 0, "other"), (2, 16, "second"), (1, 0, "second")] {
+        let fixture = Fixture::new(LONG_LEASES);
+        for (name, host_id) in [("first", 1), ("second", 1), ("other", other_host_id)] {
+            let description = WorkerDescription { core_count: 1, host_id, ..Default::default() };
+            fixture.descriptions.borrow_mut().insert(name.into(), description);
+            fixture.acquire_leases(name, 0);
+        }
+        fixture.submit_sampled_seeds("7");
+        let id = fixture.acquire_leases("first", 1)[0].id;
+        if other_host_id == 2 {
+            assert_eq!(fixture.acquire_seeds("second", 1), [0; 0]);
+        }
+        fixture.send_result("first", id, create_provisional(create_outcome("first")));
+        fixture.step_clock(step_minutes * MINUTE_MS);
+        let worker = ["second", "other"].into_iter().find(|worker| fixture.acquire_seeds(worker, 1) == [7]);
+        assert_eq!(worker, Some(expected_worker));
+    }
+}
+
+#[test]
 fn idle_worker_verifies_its_own_outcome_after_a_bounded_wait() {
     let fixture = Fixture::new(LONG_LEASES);
     fixture.acquire_leases("busy", 0);

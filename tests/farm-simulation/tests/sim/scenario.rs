@@ -22,6 +22,7 @@ pub enum Defect {
 pub struct Machine {
     pub name: String,
     pub core_count: NonZeroUsize,
+    pub host_id: u32,
     pub defect: Option<Defect>,
 }
 
@@ -62,6 +63,7 @@ impl Scenario {
         let machines = Vec::from_iter((0..random.usize(min_machine_count..=6)).map(|index| Machine {
             name: format!("worker-{index}"),
             core_count: NonZeroUsize::MIN.saturating_add(random.usize(..3)),
+            host_id: random.u32(..3),
             defect: defect.filter(|_| index == 0),
         }));
         let core_count: usize = machines.iter().map(|machine| machine.core_count.get()).sum();

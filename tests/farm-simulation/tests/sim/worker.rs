@@ -25,7 +25,8 @@ struct SimulatedCoordinator {
 }
 
 /// Runs until `SIGTERM`, as `farm worker` does.
-pub async fn run_worker(Machine { name, core_count, defect }: Machine, lease_duration: Duration) -> anyhow::Result<()> {
+pub async fn run_worker(machine: Machine, lease_duration: Duration) -> anyhow::Result<()> {
+    let Machine { name, core_count, host_id, defect } = machine;
     let (shutdown, mut signals) = (CancellationToken::new(), signal(SignalKind::terminate())?);
     let shutdown_guard = shutdown.clone().drop_guard();
     tokio::spawn(async move {
@@ -34,7 +35,8 @@ pub async fn run_worker(Machine { name, core_count, defect }: Machine, lease_dur
     });
     let coordinator =
         SimulatedCoordinator { client: Client::new(lease_duration), defect, cached_builds: Mutex::default() };
-    let options = WorkerOptions { name, job_count: core_count, memory_bytes: 0, runner: None, local_campaign: None };
+    let options =
+        WorkerOptions { name, job_count: core_count, memory_bytes: 0, host_id, runner: None, local_campaign: None };
     Ok(Worker::new(coordinator, options).run_seeds(shutdown).await?)
 }
 
