@@ -6,6 +6,7 @@ use crate::{
     VerdictAudit, VerdictCursor, VerdictSelection, VerifiedBuild, Worker, WorkerOptions,
 };
 use relaysim_format::{BuildId, Verdict};
+use relaysim_report::CampaignSummary;
 use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -121,14 +122,23 @@ impl LocalCampaign {
         self.worker = Some(WorkerTask { handle, commit_receiver });
     }
 
-    /// Returns committed verdicts, each once, and waits for more while the worker runs. `None` follows the last one.
-    pub async fn receive_verdicts(&mut self) -> Result<Option<Vec<Verdict>>, CampaignError> {
+    /// Returns the selected verdicts, each once, and the totals of the other passes. It waits for a change of either
+    /// while the worker runs. `None` follows the last one.
+    pub async fn receive_verdicts(
+        &mut self,
+        selection: VerdictSelection,
+    ) -> Result<Option<(Vec<Verdict>, CampaignSummary)>, CampaignError> {
+        let ledger = &self.directory.ledger;
         loop {
-            let verdicts =
-                self.directory.ledger.read_verdicts(&self.campaign, VerdictSelection::All, &mut self.cursor).await?;
-            if !verdicts.is_empty() {
+            // A cancellation must not lose verdicts, so they are read last.
+            let totals = match selection {
+                VerdictSelection::All => CampaignSummary::default(),
+                VerdictSelection::Failures => ledger.read_pass_totals(self.campaign.id).await?,
+            };
+            let verdicts = ledger.read_verdicts(&self.campaign, selection, &mut self.cursor).await?;
+            if self.audit.set_pass_totals(&totals) || !verdicts.is_empty() {
                 self.audit.add_verdicts(&verdicts)?;
-                return Ok(Some(verdicts));
+                return Ok(Some((verdicts, totals)));
             }
             let Some(worker) = &mut self.worker else { return Ok(None) };
             if worker.commit_receiver.changed().await.is_err() {

@@ -49,9 +49,9 @@ impl VerdictAudit {
         Ok(())
     }
 
-    /// Replaces the totals that stand for the passes.
-    pub fn set_pass_totals(&mut self, totals: &CampaignSummary) {
-        self.summed_pass_count = totals.count_verdicts();
+    /// Replaces the totals that stand for the passes. Returns whether their number has changed.
+    pub fn set_pass_totals(&mut self, totals: &CampaignSummary) -> bool {
+        std::mem::replace(&mut self.summed_pass_count, totals.count_verdicts()) != totals.count_verdicts()
     }
 
     /// Fails unless the added verdicts have the totals of the final `progress`.

@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 const DIGEST_LIFETIME_FACTOR: u32 = 100;
 
 /// The inode, size and change time of a file. Every write through the file system changes them.
-type FileVersion = (u64, u64, i64, i64);
+pub type FileVersion = (u64, u64, i64, i64);
 
 /// An executable file that a worker verifies before and after each execution.
 #[derive(Debug)]
@@ -39,19 +39,20 @@ impl VerifiedBuild {
         &self.path
     }
 
-    /// Fails if the file is missing or does not have the digest `id`.
-    pub async fn verify_digest(&self) -> Result<(), CampaignError> {
+    /// Fails if the file is missing or does not have the digest `id`. Returns the version that has it.
+    pub async fn verify_digest(&self) -> Result<FileVersion, CampaignError> {
         let mut last_verification = self.last_verification.lock().await;
-        let (id, path, start_time) = (self.id, self.path.clone(), Instant::now());
+        let (id, path, start_time) = (self.id, &self.path, Instant::now());
         let metadata = path.metadata().map_err(|source| CampaignError::File { path: path.clone(), source })?;
         let version = (metadata.ino(), metadata.size(), metadata.ctime(), metadata.ctime_nsec());
         if last_verification
             .is_none_or(|(last_version, expiry_time)| last_version != version || expiry_time <= start_time)
         {
             *last_verification = None;
+            let path = path.clone();
             tokio::task::spawn_blocking(move || relaysim_runner::verify_build(&path, id)).await??;
             *last_verification = Some((version, start_time + start_time.elapsed() * DIGEST_LIFETIME_FACTOR));
         }
-        Ok(())
+        Ok(version)
     }
 }

@@ -19,6 +19,9 @@ pub const RUN_ARGUMENT: &str = "--relaysim-run";
 /// As [`RUN_ARGUMENT`], for a request that can pause. Standard input and output are one Unix socket, which stays open.
 /// A build without snapshots would wait for its end, but it rejects this argument.
 pub const PAUSABLE_RUN_ARGUMENT: &str = "--relaysim-run-pausable";
+/// Makes a build write the preamble, and then execute each request on its standard input in a fork that writes none.
+/// A request must follow the summary of the previous one. An older build rejects this argument.
+pub const FORK_SERVER_ARGUMENT: &str = "--relaysim-fork-server";
 /// A test that every build contains, that is never listed, and that always panics.
 pub const CANARY_TEST_NAME: &str = "relaysim-canary";
 /// The message of the `hang` with which a run answers `SIGURG`. Such a summary is never a verdict.

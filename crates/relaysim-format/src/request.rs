@@ -87,7 +87,7 @@ pub struct Capture {
     /// Lists the tasks that are alive after this virtual time, or at an earlier end of the run.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub task_list_time_ns: Option<u64>,
-    /// Whether the summary of a pass has neither `trace` nor `names`, which only its bundle needs. Older builds ignore it.
+    /// Whether the summary of a pass lacks `schedule`, `trace` and `names`, which only its bundle needs. Older builds ignore it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub omits_pass_excerpt: bool,
     /// The `tracing` events to print.

@@ -112,7 +112,7 @@ impl Outcome {
             one_shard_hash: None,
             end_time_ns: summary.end_time_ns,
             counters: summary.counters,
-            fault_count: summary.schedule.faults.len() as u64,
+            fault_count: summary.schedule.faults.len() as u64 + u64::from(summary.omitted_fault_count),
             unfired_fault_count: summary.unfired_fault_count.into(),
             fault_statistics: Compressed::defer(summary.fault_statistics.clone()),
             coverage_counts: Compressed::encode(&summary.coverage_counts),

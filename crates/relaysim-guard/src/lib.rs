@@ -12,7 +12,7 @@
 //!    `shared_state` then finds memory that hosts of different shards share.
 //! 5. `policy`: which allocations and system calls are served or denied.
 //! 6. `symbols` replaces libc's functions, and `traps` catches code that bypasses them. Both call `policy`.
-//! 7. `run` arms the guard, and `snapshot` and `shards` fork the guarded process.
+//! 7. `run` arms the guard, and `snapshot` and `shards` fork the guarded process. `fork_server` forks earlier.
 //!
 //! The symbols and the global allocator exist only under `cfg(relaysim)`, and [`enter`] requires that configuration.
 //!
@@ -26,6 +26,7 @@
 mod entropy;
 mod failure;
 mod filesystem;
+mod fork_server;
 mod isolation;
 mod memory;
 mod options;
@@ -44,6 +45,7 @@ mod traps;
 
 pub use entropy::select_side_stream;
 pub use failure::{capture_backtrace, capture_whole_backtrace};
+pub use fork_server::fork_repeatedly;
 pub use isolation::{ProcessIsolation, add_library_statics, describe_foreign_reference};
 pub use memory::address_space::SIGNAL_STACK_MIDPOINT;
 pub use memory::heaps::{can_suspend_stack, enter_print_scope, restart_side_heap, with_side_heap};

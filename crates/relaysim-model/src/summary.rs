@@ -20,6 +20,9 @@ pub struct RunSummary {
     pub schedule: FaultSchedule,
     /// The number of faults in `schedule` that never started.
     pub unfired_fault_count: u32,
+    /// The number of faults that `schedule` lacks, because the request has omitted the excerpt of a pass.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub omitted_fault_count: u32,
     /// Whether `schedule` depends on which code the run executed, and so on its capture and log output.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_automatic_triggers: bool,
@@ -75,6 +78,7 @@ impl RunSummary {
             schedule: FaultSchedule::default(),
             unfired_fault_count: 0,
             has_automatic_triggers: false,
+            omitted_fault_count: 0,
             harness_version: 0,
             fault_statistics: FaultStatistics::default(),
             coverage_counts: Vec::new(),

@@ -1,7 +1,7 @@
 //! A child process whose three pipes one thread serves.
 
 use crate::RunTimeout;
-use crate::process_tree::{find_stopped_descendant, is_tree_sleeping, sum_cpu_time};
+use crate::process_tree::{find_stopped_descendant, is_tree_sleeping, sum_cpu_time, sum_descendant_cpu_time};
 use relaysim_format::ShardCount;
 use relaysim_format::protocol::PREAMBLE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -55,11 +55,49 @@ impl Cancellation {
     }
 }
 
-/// Reads the child's standard output, and meanwhile writes its input and drains its standard error.
-/// Dropping it kills the child's process group.
-pub(crate) struct SupervisedChild<'a> {
+/// A child with three pipes. Dropping it kills its process group.
+#[derive(Debug)]
+pub(crate) struct ChildGroup {
     child: Child,
     stdout: ChildStdout,
+    /// A fork server keeps its standard input, and its own CPU time is that of earlier runs.
+    is_fork_server: bool,
+    is_reaped: bool,
+}
+
+impl ChildGroup {
+    pub(crate) fn spawn(command: &mut Command, is_fork_server: bool) -> io::Result<Self> {
+        // A separate process group keeps the terminal's signals away from the run, and includes a wrapper's children.
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
+        let mut child = spawn_with_retry(command)?;
+        let stdout = child.stdout.take().expect("stdout is piped");
+        let group = Self { child, stdout, is_fork_server, is_reaped: false };
+        rustix::io::ioctl_fionbio(group.child.stdin.as_ref().expect("stdin is piped"), true)?;
+        Ok(group)
+    }
+
+    fn get_id(&self) -> Pid {
+        Pid::from_child(&self.child)
+    }
+
+    fn send_signal(&self, signal: Signal) {
+        // The call fails only if the group has already exited.
+        let _ = kill_process_group(self.get_id(), signal);
+    }
+}
+
+impl Drop for ChildGroup {
+    fn drop(&mut self) {
+        if !self.is_reaped {
+            self.send_signal(Signal::KILL);
+            let _ = self.child.wait();
+        }
+    }
+}
+
+/// Reads the standard output of one run, and meanwhile writes its input and drains its standard error.
+pub(crate) struct SupervisedChild<'a> {
+    group: &'a mut ChildGroup,
     pending_input: &'a [u8],
     shard_count: ShardCount,
     stderr_tail: Vec<u8>,
@@ -74,56 +112,43 @@ pub(crate) struct SupervisedChild<'a> {
     /// The CPU time at which the run was first interrupted.
     interruption_cpu_time: Option<Duration>,
     sleeping_check_count: u32,
-    is_reaped: bool,
 }
 
 impl<'a> SupervisedChild<'a> {
-    pub(crate) fn spawn(
-        command: &mut Command,
+    pub(crate) fn new(
+        group: &'a mut ChildGroup,
         input: &'a [u8],
         shard_count: ShardCount,
         cancellation: &'a Cancellation,
         run_timeout: &'a RunTimeout,
     ) -> io::Result<Self> {
-        // A separate process group keeps the terminal's signals away from the run, and includes a wrapper's children.
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).process_group(0);
-        let mut child = spawn_with_retry(command)?;
-        let stdout = child.stdout.take().expect("stdout is piped");
-        let start_time = Instant::now();
-        let supervised = Self {
-            child,
-            stdout,
+        let (start_time, has_started) = (Instant::now(), group.is_fork_server);
+        let mut supervised = Self {
+            group,
             pending_input: input,
             shard_count,
             stderr_tail: Vec::new(),
             cancellation,
             run_timeout,
             start_time,
-            wall_start_time: start_time + WRAPPER_TIMEOUT,
-            banner_tail: Some(Vec::new()),
+            wall_start_time: if has_started { start_time } else { start_time + WRAPPER_TIMEOUT },
+            banner_tail: (!has_started).then(Vec::new),
             next_cpu_check_time: start_time,
             interruption_cpu_time: None,
             sleeping_check_count: 0,
-            is_reaped: false,
         };
-        rustix::io::ioctl_fionbio(supervised.child.stdin.as_ref().expect("stdin is piped"), true)?;
-        Ok(supervised)
+        supervised.write_input().map(|()| supervised)
     }
 
     /// Waits for the end of the output and the process. Returns the exit status and the end of standard error.
     pub(crate) fn wait_for_exit(mut self) -> io::Result<(ExitStatus, String)> {
         self.wall_start_time = Instant::now() + WRAPPER_TIMEOUT;
         if self.read(&mut [0])? != 0 {
-            self.kill_group();
+            self.group.send_signal(Signal::KILL);
         }
-        let status = self.child.wait()?;
-        self.is_reaped = true;
+        let status = self.group.child.wait()?;
+        self.group.is_reaped = true;
         Ok((status, String::from_utf8_lossy(&self.stderr_tail).trim().to_owned()))
-    }
-
-    fn kill_group(&self) {
-        // The call fails only if the group has already exited.
-        let _ = kill_process_group(Pid::from_child(&self.child), Signal::KILL);
     }
 
     pub(crate) fn has_timed_out(&self) -> bool {
@@ -138,13 +163,14 @@ impl<'a> SupervisedChild<'a> {
             return Ok(());
         }
         self.next_cpu_check_time = now + CPU_CHECK_INTERVAL;
-        let child = Pid::from_child(&self.child);
-        let cpu_time = sum_cpu_time(child) / self.shard_count.get() as u32;
+        let child = self.group.get_id();
+        let cpu_time = if self.group.is_fork_server { sum_descendant_cpu_time(child) } else { sum_cpu_time(child) };
+        let cpu_time = cpu_time / self.shard_count.get() as u32;
         if cpu_time >= timeout {
             if cpu_time > *self.interruption_cpu_time.get_or_insert(cpu_time) + INTERRUPTION_TIMEOUT {
                 return Err(io::ErrorKind::TimedOut.into());
             }
-            let _ = kill_process_group(child, Signal::URG);
+            self.group.send_signal(Signal::URG);
         }
         let is_overdue = now - self.wall_start_time >= timeout && is_tree_sleeping(child);
         self.sleeping_check_count = self.sleeping_check_count.saturating_add_signed(if is_overdue { 1 } else { -1 });
@@ -158,17 +184,18 @@ impl<'a> SupervisedChild<'a> {
     /// A stopped run uses no CPU time, so its own watchdog never fires. A wrapper can start the run as a descendant.
     fn is_stopped(&self) -> io::Result<bool> {
         let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-        let child = Pid::from_child(&self.child);
+        let child = self.group.get_id();
         Ok(waitid(WaitId::Pid(child), options)?.is_some_and(|status| status.stopped())
             || find_stopped_descendant(child).is_some())
     }
 
     /// Returns the readiness of standard input, output and error.
     fn poll_pipes(&self) -> io::Result<[bool; 3]> {
+        let stdin = self.group.child.stdin.as_ref().filter(|_| !self.pending_input.is_empty());
         let pipes = [
-            self.child.stdin.as_ref().map(|pipe| PollFd::new(pipe, PollFlags::OUT)),
-            Some(PollFd::new(&self.stdout, PollFlags::IN)),
-            self.child.stderr.as_ref().map(|pipe| PollFd::new(pipe, PollFlags::IN)),
+            stdin.map(|pipe| PollFd::new(pipe, PollFlags::OUT)),
+            Some(PollFd::new(&self.group.stdout, PollFlags::IN)),
+            self.group.child.stderr.as_ref().map(|pipe| PollFd::new(pipe, PollFlags::IN)),
         ];
         let mut open_pipes: Vec<_> = pipes.iter().flatten().cloned().collect();
         rustix::io::retry_on_intr(|| poll(&mut open_pipes, Some(&CANCELLATION_POLL_INTERVAL)))?;
@@ -177,7 +204,7 @@ impl<'a> SupervisedChild<'a> {
     }
 
     fn write_input(&mut self) -> io::Result<()> {
-        let Some(stdin) = &mut self.child.stdin else { return Ok(()) };
+        let Some(stdin) = &mut self.group.child.stdin else { return Ok(()) };
         match stdin.write(self.pending_input) {
             Ok(length) => self.pending_input = &self.pending_input[length..],
             // The exit status explains why the child did not read its input.
@@ -185,14 +212,14 @@ impl<'a> SupervisedChild<'a> {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
             Err(error) => return Err(error),
         }
-        if self.pending_input.is_empty() {
-            self.child.stdin = None;
+        if self.pending_input.is_empty() && !self.group.is_fork_server {
+            self.group.child.stdin = None;
         }
         Ok(())
     }
 
     fn read_stdout(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let length = self.stdout.read(buffer)?;
+        let length = self.group.stdout.read(buffer)?;
         if let Some(tail) = &mut self.banner_tail {
             tail.extend(&buffer[..length]);
             if tail.windows(PREAMBLE.len()).any(|bytes| bytes == PREAMBLE.as_bytes()) {
@@ -205,10 +232,10 @@ impl<'a> SupervisedChild<'a> {
     }
 
     fn read_stderr(&mut self) -> io::Result<()> {
-        let Some(stderr) = &mut self.child.stderr else { return Ok(()) };
+        let Some(stderr) = &mut self.group.child.stderr else { return Ok(()) };
         let mut buffer = [0; STDERR_TAIL_BYTES];
         match stderr.read(&mut buffer)? {
-            0 => self.child.stderr = None,
+            0 => self.group.child.stderr = None,
             length => self.stderr_tail.extend(&buffer[..length]),
         }
         self.stderr_tail.drain(..self.stderr_tail.len().saturating_sub(STDERR_TAIL_BYTES));
@@ -240,15 +267,6 @@ impl Read for SupervisedChild<'_> {
     }
 }
 
-impl Drop for SupervisedChild<'_> {
-    fn drop(&mut self) {
-        if !self.is_reaped {
-            self.kill_group();
-            let _ = self.child.wait();
-        }
-    }
-}
-
 /// A child that another thread is starting holds a copy of every descriptor until its `exec`. If one of them is a
 /// build that was just written, executing that build fails with `ETXTBSY` until then.
 pub(crate) fn spawn_with_retry(command: &mut Command) -> io::Result<Child> {
@@ -268,9 +286,8 @@ mod tests {
     #[test]
     fn silent_runner_times_out_after_the_wrapper_timeout() {
         let (cancellation, run_timeout) = (Cancellation::new(), RunTimeout::new(Duration::from_secs(1)));
-        let mut child =
-            SupervisedChild::spawn(Command::new("sleep").arg("400"), &[], ShardCount::ONE, &cancellation, &run_timeout)
-                .unwrap();
+        let mut group = ChildGroup::spawn(Command::new("sleep").arg("400"), false).unwrap();
+        let mut child = SupervisedChild::new(&mut group, &[], ShardCount::ONE, &cancellation, &run_timeout).unwrap();
         // This skips the wait of 10 minutes.
         child.wall_start_time -= WRAPPER_TIMEOUT;
         assert_eq!(child.read(&mut [0]).unwrap_err().kind(), io::ErrorKind::TimedOut);

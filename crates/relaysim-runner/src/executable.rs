@@ -1,7 +1,8 @@
 //! The runner's end of the run protocol.
 
 use crate::backtrace::LocationCache;
-use crate::child::{Cancellation, SupervisedChild, spawn_with_retry};
+use crate::child::{Cancellation, ChildGroup, SupervisedChild, spawn_with_retry};
+use crate::fork_server::{ForkServer, ForkServerPool};
 use crate::launcher::Launcher;
 use crate::log_tail::LogTail;
 use crate::program_directory::ProgramDirectory;
@@ -14,7 +15,7 @@ use relaysim_format::{
     SnapshotState, TimedOutRun,
 };
 use std::ffi::OsString;
-use std::io::{self, BufReader};
+use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::str::FromStr;
@@ -193,6 +194,7 @@ pub struct Executable {
     location_cache: LocationCache,
     snapshot_client: Option<Arc<SnapshotClient>>,
     prefix_cache: Option<Arc<PrefixCache>>,
+    fork_servers: Option<ForkServerPool>,
     /// Removes a temporary copy of the build.
     _temporary_directory: Option<Arc<ProgramDirectory>>,
 }
@@ -209,6 +211,7 @@ impl Executable {
             location_cache: LocationCache::default(),
             snapshot_client: None,
             prefix_cache: None,
+            fork_servers: None,
             _temporary_directory: None,
         }
     }
@@ -247,6 +250,13 @@ impl Executable {
     /// and [`execute_seed`](Self::execute_seed) then skip a prefix that an earlier call has executed, and its frames.
     pub fn with_shared_prefixes(self) -> Self {
         Self { prefix_cache: Some(Arc::default()), ..self }
+    }
+
+    /// Lets a run with one shard be the fork of a server, unless it needs a runner command or an emulator.
+    ///
+    /// The forks of one server share its random addresses, so only a comparison with a new process detects their leak.
+    pub fn with_fork_servers(self, fork_servers: Option<ForkServerPool>) -> Self {
+        Self { fork_servers, ..self }
     }
 
     /// Returns `None` with a runner command, which must wrap every process.
@@ -348,17 +358,30 @@ impl Executable {
         protocol::write_request(&mut input, request).map_err(convert_error)?;
 
         let start_time = Instant::now();
-        let mut command = self.create_command(protocol::RUN_ARGUMENT)?;
+        let (shard_count, mut new_group) = (request.spec.shard_count, None);
+        let pool = self.fork_servers.as_ref().filter(|_| self.runner.is_none() && shard_count.is_one());
+        let mut server = pool.and_then(|pool| pool.take_server(|| self.start_fork_server(cancellation)));
+        let (group, omitted_preamble) = match &mut server {
+            Some(server) => (&mut server.group, protocol::PREAMBLE),
+            None => {
+                let mut command = self.create_command(protocol::RUN_ARGUMENT)?;
+                let group = ChildGroup::spawn(&mut command, false);
+                (new_group.insert(group.map_err(|error| self.create_spawn_error(&command, error))?), "")
+            }
+        };
         let mut child =
-            SupervisedChild::spawn(&mut command, &input, request.spec.shard_count, cancellation, &self.run_timeout)
-                .map_err(|error| self.create_spawn_error(&command, error))?;
-        let output = match read_frames(&mut child, &mut on_frame) {
+            SupervisedChild::new(group, &input, shard_count, cancellation, &self.run_timeout).map_err(convert_error)?;
+        let output = match read_frames(omitted_preamble.as_bytes().chain(&mut child), &mut on_frame) {
             result if child.has_timed_out() => {
                 let summary =
                     if let Ok(Ending::Summary(execution)) = &result { Some(&execution.summary) } else { None };
                 return Err(AttemptError::RunTimeout(describe_timed_out_run(self.run_timeout.get_duration(), summary)));
             }
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
+            Ok(ending) if !omitted_preamble.is_empty() => {
+                pool.into_iter().zip(server).for_each(|(pool, server)| pool.return_server(server));
+                return self.finish_execution(request, ending, start_time);
+            }
             result => Some(result.map_err(convert_error)?),
         };
         let (status, stderr) = child.wait_for_exit().map_err(convert_error)?;
@@ -370,6 +393,16 @@ impl Executable {
             return Ok(Execution::new(RunSummary::from_usage_error(message.into())));
         }
         self.finish_execution(request, output.ok_or(AttemptError::NoSummary { status, stderr })?, start_time)
+    }
+
+    /// Returns `None` for an older or a foreign build, and after an error that a new process then reports.
+    fn start_fork_server(&self, cancellation: &Cancellation) -> Option<ForkServer> {
+        let mut command = self.create_command(protocol::FORK_SERVER_ARGUMENT).ok()?;
+        self.launcher.get().filter(|launcher| launcher.foreign_architecture.is_none())?;
+        let mut group = ChildGroup::spawn(&mut command, true).ok()?;
+        let child = SupervisedChild::new(&mut group, &[], Default::default(), cancellation, &self.run_timeout).ok()?;
+        protocol::read_preamble(&mut BufReader::new(child)).ok()?;
+        Some(ForkServer { group, _launcher: self.launcher.clone() })
     }
 
     /// Like [`execute_streaming`](Self::execute_streaming), from the latest snapshot that precedes `output`, if any.

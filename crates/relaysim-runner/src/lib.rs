@@ -12,6 +12,7 @@ mod durable_file;
 mod executable;
 mod export;
 mod fault_relevance;
+mod fork_server;
 mod hang_timeout;
 mod launcher;
 mod log_diagnosis;
@@ -44,6 +45,7 @@ pub use executable::{
 };
 pub use export::{open_build, write_export};
 pub use fault_relevance::{Relevance, ends_process, list_affected_hosts, rank_last_faults, rate_faults};
+pub use fork_server::ForkServerPool;
 pub use hang_timeout::{
     create_default_replay_request, create_replay_request, find_trial_hang_timeout, has_completed_hang,
     search_hang_timeouts,

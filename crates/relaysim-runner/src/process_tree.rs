@@ -37,5 +37,10 @@ pub(crate) fn sum_cpu_time(root: Pid) -> Duration {
     let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace().skip(11).take(2);
     let tick_count: u64 = fields.filter_map(|field| field.parse::<u64>().ok()).sum();
     let own_time = Duration::from_millis(tick_count * 1000 / rustix::param::clock_ticks_per_second());
-    own_time + list_children(root).into_iter().map(sum_cpu_time).sum::<Duration>()
+    own_time + sum_descendant_cpu_time(root)
+}
+
+/// Like [`sum_cpu_time`], without the time of `root`.
+pub(crate) fn sum_descendant_cpu_time(root: Pid) -> Duration {
+    list_children(root).into_iter().map(sum_cpu_time).sum()
 }

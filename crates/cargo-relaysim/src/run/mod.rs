@@ -25,7 +25,9 @@ use anyhow::anyhow;
 use coverage::CoverageFile;
 use full_trace::{TraceRetention, save_full_traces};
 use relaysim_build::{CoverageExporter, Optimization};
-use relaysim_campaign::{CampaignRequest, CampaignSpec, CampaignStatus, LocalCampaign, OutputDirectory};
+use relaysim_campaign::{
+    CampaignRequest, CampaignSpec, CampaignStatus, LocalCampaign, OutputDirectory, VerdictSelection,
+};
 use relaysim_format::{FaultKind, FaultSchedule};
 use reporter::{BundleStore, Reporter};
 use results::CampaignResults;
@@ -192,7 +194,11 @@ async fn run_campaign(
     campaign.saves_passes = arguments.saves_passes;
     reporter.pass_spec_digest = arguments.saves_passes.then(|| request.spec.compute_digest());
     reporter.set_history(campaign.read_history().await?);
-    while let Some(verdicts) = campaign.receive_verdicts().await? {
+    if arguments.saves_passes || arguments.coverage_path.is_some() {
+        reporter.selection = VerdictSelection::All;
+    }
+    while let Some((verdicts, pass_totals)) = campaign.receive_verdicts(reporter.selection).await? {
+        reporter.pass_totals = pass_totals;
         reporter.report_verdicts(&verdicts)?;
     }
     let options = arguments.to_worker_options();
@@ -202,13 +208,14 @@ async fn run_campaign(
     campaign.start_worker(options, shutdown.clone());
     let mut notice_timer = NoticeTimer::new();
     loop {
-        let Ok(verdicts) = tokio::time::timeout_at(notice_timer.get_deadline(), campaign.receive_verdicts()).await
-        else {
+        let receive_verdicts = campaign.receive_verdicts(reporter.selection);
+        let Ok(results) = tokio::time::timeout_at(notice_timer.get_deadline(), receive_verdicts).await else {
             reporter.report_running_seeds(&campaign.read_status().await?);
             notice_timer.record_notice();
             continue;
         };
-        let Some(verdicts) = verdicts? else { return Ok(Some(campaign.wait_for_status().await?)) };
+        let Some((verdicts, pass_totals)) = results? else { return Ok(Some(campaign.wait_for_status().await?)) };
+        reporter.pass_totals = pass_totals;
         reporter.report_verdicts(&verdicts)?;
         notice_timer.record_verdict();
     }

@@ -46,7 +46,7 @@ pub struct Reporter<'a> {
     seeds: SeedRange,
     store: BundleStore<'a>,
     format: MessageFormat,
-    /// The verdicts that it gets from a farm. Only JSON output and coverage need each pass.
+    /// The verdicts that it gets. Only JSON output, coverage and saved passes need each pass.
     pub selection: VerdictSelection,
     /// The totals of the reported verdicts.
     summary: CampaignSummary,
@@ -77,7 +77,7 @@ impl<'a> Reporter<'a> {
         let (format, baseline) = (output.message_format, output.baseline.as_ref());
         let history = CampaignHistory { context: spec.create_context(seeds), ..Default::default() };
         let (summary, known_failures, files, bundle_keys, progress_bar) = Default::default();
-        let is_summed = format == MessageFormat::Human && matches!(store, BundleStore::Farm(_));
+        let is_summed = format == MessageFormat::Human;
         let (resumed_count, start_time) = (u64::MAX, Instant::now());
         Self {
             spec,
@@ -111,7 +111,7 @@ impl<'a> Reporter<'a> {
             spec.test,
             spec.build_id
         );
-        let resumed_count = resumed_count.unwrap_or(self.summary.count_verdicts());
+        let resumed_count = resumed_count.unwrap_or(self.count_verdicts());
         self.resumed_count = resumed_count;
         if resumed_count > 0 {
             let (resumed_count, seed_count) = (format_count(resumed_count), format_seed_count(seeds.count_seeds()));

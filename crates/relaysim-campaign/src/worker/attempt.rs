@@ -5,15 +5,17 @@ use super::bundle_cache::BundleCache;
 use crate::error::format_error;
 use crate::protocol::{AttemptError, Coordinator, Execution, FailureOrigin, PrefixCheck, TaskId};
 use crate::store::{format_pass_key, format_provisional_key};
+use crate::verified_build::FileVersion;
 use crate::{CampaignError, CampaignSpec, DiagnosisId, VerifiedBuild};
-use relaysim_format::{Bundle, BundleError, FailureKind, Outcome, RunRequest, RunResult, RunSummary, Verdict};
+use relaysim_format::{BuildId, Bundle, BundleError, FailureKind, Outcome, RunRequest, RunResult, RunSummary, Verdict};
 use relaysim_runner::verdict_policy::{Comparison, compare_outcomes};
 use relaysim_runner::{
-    Cancellation, EarlierExecution, Executable, LocationCache, ReplayError, RunTimeout, SeedExecution,
+    Cancellation, EarlierExecution, Executable, ForkServerPool, LocationCache, ReplayError, RunTimeout, SeedExecution,
     capture_bundle_divergence, check_hang_prefix, compare_with_one_shard, create_seed_request, execute_until,
     format_failure_key, is_compared_with_one_shard, merge_mismatch, needs_replay, replay_failure,
 };
 use relaysim_scheduler::{NextExecution, Requirement, Resolution, Task, TaskResult, resolve_seed};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -30,6 +32,8 @@ const STALE_SAVE_TIMEOUT: Duration = Duration::from_secs(30);
 const SHUTDOWN_SAVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// In a lease with several seeds, the bundle of a shorter pass stays in the worker's memory.
 const MIN_SAVED_PASS_SECONDS: f64 = 1.0;
+/// A fork server saves less than a thousandth of a longer run.
+const MAX_FORKED_RUN_TIME: Duration = Duration::from_secs(1);
 
 /// What the attempts of one result set share.
 #[derive(Default)]
@@ -52,10 +56,18 @@ pub(super) struct AttemptContext<C> {
     /// One permit per core. A stalled attempt that gets its build must wait for those that have replaced it.
     pub execution_permits: Semaphore,
     pub bundle_cache: BundleCache,
+    /// A server that has started from a damaged file is never found again.
+    pub fork_servers: Mutex<BTreeMap<(BuildId, FileVersion), ForkServerPool>>,
     pub build_event_sender: mpsc::UnboundedSender<(TaskId, BuildEvent)>,
     pub diagnosis_handler: std::sync::OnceLock<crate::DiagnosisHandler>,
     /// Cancelled when the worker stops.
     pub shutdown: CancellationToken,
+}
+
+impl<C> AttemptContext<C> {
+    pub fn lock_fork_servers(&self) -> MutexGuard<'_, BTreeMap<(BuildId, FileVersion), ForkServerPool>> {
+        self.fork_servers.lock().expect("no holder of the lock panics")
+    }
 }
 
 pub(super) struct Attempt<C> {
@@ -179,8 +191,12 @@ impl<C: Coordinator> Attempt<C> {
             }
         };
         let (execution, current) = Box::pin(self.execute_task(spec, repeated)).await?;
-        let executions = [known_executions, &[execution]].concat();
+        let executions = Vec::from_iter(known_executions.iter().cloned().chain([execution]));
         let new_resolution = resolve_seed(&executions, requirement);
+        // Nearly every seed ends here, without the copies that a choice among executions needs.
+        if known_executions.is_empty() && matches!(new_resolution, Resolution::Verdict { .. }) {
+            return self.finalize_verdict(Box::pin(self.compare_with_one_shard(current)).await?, None).await.map(Some);
+        }
         // The search for a divergence is long, so the ledger gets a new mismatch first. The next lease searches.
         let is_new_mismatch =
             matches!(new_resolution, Resolution::Mismatch(_)) && !matches!(resolution, Resolution::Mismatch(_));
@@ -513,13 +529,19 @@ impl<C: Coordinator> Attempt<C> {
         build: &VerifiedBuild,
         operation: impl FnOnce(&Executable, &Cancellation) -> T + Send + 'static,
     ) -> Result<T, CampaignError> {
+        let key = (build.id(), build.verify_digest().await?);
+        // Each further execution of a seed is a new process, so a comparison covers the random addresses and the fork.
+        let fork_servers = (self.task.get_executions().is_empty()
+            && !self.task.lease.is_duplicate
+            && self.task.lease.mean_run_time.is_some_and(|time| time < MAX_FORKED_RUN_TIME))
+        .then(|| self.context.lock_fork_servers().entry(key).or_default().clone());
         let executable = Executable::new(build.path())
+            .with_fork_servers(fork_servers)
             .with_runner(self.context.options.runner.clone())
             .with_run_timeout(self.run_timeout.clone())
             .with_location_cache(self.result_set.locations.clone());
         let cancellation = Cancellation::new();
         let guard = ExecutionGuard(cancellation.clone());
-        build.verify_digest().await?;
         let mut task = tokio::task::spawn_blocking(move || operation(&executable, &cancellation));
         let result = match self.cancellation.run_until_cancelled(&mut task).await {
             Some(result) => result?,

@@ -75,6 +75,7 @@ impl<C: Coordinator> Worker<C> {
             options,
             execution_permits: Semaphore::new(job_count),
             bundle_cache: BundleCache::new(job_count),
+            fork_servers: Default::default(),
             build_event_sender,
             diagnosis_handler: Default::default(),
             shutdown: CancellationToken::new(),
@@ -142,6 +143,9 @@ impl<C: Coordinator> Worker<C> {
         is_exiting: bool,
     ) -> Result<ExchangeResponse, CampaignError> {
         let context = self.context.clone();
+        context.lock_fork_servers().retain(|(build_id, _), _| {
+            self.running_attempts.values().any(|attempt| attempt.task.lease.options.build_id == *build_id)
+        });
         let request = self.state.create_request(context.coordinator.list_cached_builds(), is_exiting, self.get_time());
         let mut exchange = pin!(context.coordinator.exchange_leases(request));
         loop {

@@ -169,6 +169,7 @@ fn create_summary(world: &World, result: RunResult, prefix: TracePrefix) -> RunS
         schedule,
         unfired_fault_count,
         has_automatic_triggers: world.faults.has_automatic_triggers(),
+        omitted_fault_count: 0,
         harness_version: 1,
         fault_statistics: world.faults.create_statistics(&topology),
         coverage_counts: Vec::new(),

@@ -16,7 +16,9 @@ mod task_list;
 mod training;
 
 use relaysim_core::{Hooks, RunOptions, ShardOptions, Sim, process};
-use relaysim_format::protocol::{self, Frame, LIST_ARGUMENT, PAUSABLE_RUN_ARGUMENT, RUN_ARGUMENT};
+use relaysim_format::protocol::{
+    self, FORK_SERVER_ARGUMENT, Frame, LIST_ARGUMENT, PAUSABLE_RUN_ARGUMENT, RUN_ARGUMENT,
+};
 use relaysim_format::{Failure, FailureKind, RunRequest, RunResult, RunSpec, RunSummary, decode_json, encode_json};
 use relaysim_guard::{self as guard, GuardOptions};
 use std::mem::ManuallyDrop;
@@ -40,7 +42,16 @@ fn dispatch_command(argument: &str) -> ! {
             guard::write_stdout(&[b"\n", &names[..], b"\n"].concat());
             guard::exit(0)
         }
-        RUN_ARGUMENT | PAUSABLE_RUN_ARGUMENT => execute_request(read_request()),
+        RUN_ARGUMENT | PAUSABLE_RUN_ARGUMENT => {
+            let request = read_request();
+            guard::write_stdout(protocol::PREAMBLE.as_bytes());
+            execute_request(request)
+        }
+        FORK_SERVER_ARGUMENT => {
+            guard::write_stdout(protocol::PREAMBLE.as_bytes());
+            guard::fork_repeatedly();
+            execute_request(read_request())
+        }
         _ => reject_usage(&format!("unknown argument {argument}; expected {LIST_ARGUMENT} or {RUN_ARGUMENT}")),
     }
 }
@@ -55,8 +66,9 @@ fn reject_usage(message: &str) -> ! {
     guard::exit(USAGE_EXIT_CODE)
 }
 
+// Two copies could allocate differently on the side heap.
+#[inline(never)]
 fn execute_request(RunRequest { spec, hang_timeout, capture }: RunRequest) -> ! {
-    guard::write_stdout(protocol::PREAMBLE.as_bytes());
     let Some(test) = registry::find_test(&spec.test) else { report_unknown_test(&spec.test) };
     if !spec.shard_count.is_one() && (capture.pause_event_count.is_some() || capture.breakpoint.is_some()) {
         exit_with_summary(&RunSummary::from_usage_error("a run with several shards cannot pause".into()));

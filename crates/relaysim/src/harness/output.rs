@@ -36,7 +36,13 @@ pub(super) fn set_pass_excerpt_omission(omits_excerpt: bool) {
 
 pub(super) fn write_summary(summary: &RunSummary) {
     let summary = match summary.result == RunResult::Passed && OMITS_PASS_EXCERPT.load(Ordering::Relaxed) {
-        true => &RunSummary { trace: Default::default(), names: Default::default(), ..summary.clone() },
+        true => &RunSummary {
+            omitted_fault_count: summary.schedule.faults.len() as u32,
+            schedule: Default::default(),
+            trace: Default::default(),
+            names: Default::default(),
+            ..summary.clone()
+        },
         false => summary,
     };
     let mut buffer = take_buffer();
