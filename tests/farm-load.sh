@@ -54,31 +54,37 @@ run_campaign "$build" "${options[@]}" > /dev/null 2> client.log &
 until "$programs/relaysim" farm list | grep -q active; do sleep 0.2; done
 
 if [ "$workload" = sharing ]; then
-    for index in $(seq 200); do { cat "$build"; echo "$index"; } > "build-$index"; chmod +x "build-$index"; done
+    # shellcheck disable=SC2016
+    seq 200 | xargs -P 16 -n 1 sh -c '{ cat "$0"; echo "$1"; } > "build-$1"; chmod +x "build-$1"' "$build"
 fi
 # One process of the load generator uses several cores, but is limited by its locks.
-process_count=$(((worker_count + 2499) / 2500)) interval_count=4 load_pids=()
+process_count=$(((worker_count + 2499) / 2500)) interval_seconds=5 load_pids=()
 for index in $(seq "$process_count"); do
     "$programs/examples/load" --farm "$RELAYSIM_FARM" --worker-count $((worker_count / process_count)) \
-        --interval $((seconds / interval_count))s --interval-count $interval_count > "load-$index.log" 2>&1 &
+        --interval ${interval_seconds}s --interval-count $((seconds / interval_seconds)) > "load-$index.log" 2>&1 &
     load_pids+=($!)
 done
 if [ "$workload" = sharing ]; then
-    sleep $((seconds / interval_count))
+    sleep $((3 * interval_seconds))
     read -r _ start_count < <(find_largest_campaign)
     start_seconds=$SECONDS client_pids=()
     for index in $(seq 200); do
-        time_limit=$((seconds - seconds / interval_count)) run_campaign "build-$index" --seeds 0..1000 > /dev/null 2>&1 &
+        time_limit=$((seconds - 4 * interval_seconds)) run_campaign "build-$index" --seeds 0..1000 > /dev/null 2>&1 &
         client_pids+=($!)
     done
     passed_count=0
     for pid in "${client_pids[@]}"; do if wait "$pid"; then passed_count=$((passed_count + 1)); fi; done
     read -r _ end_count < <(find_largest_campaign)
     duration=$((SECONDS - start_seconds))
-    echo "$passed_count of 200 campaigns passed in $duration s; the long one had $(((end_count - start_count) / duration)) verdicts/s"
+    sleep "$interval_seconds"
+    kill "${load_pids[@]}" 2> /dev/null || true
+    download_count=$(awk '/downloads$/ { count += $(NF - 1) } END { print count }' load-*.log)
+    summary="$passed_count of 200 campaigns passed in $duration s, with $(((download_count - worker_count) / 200)) downloads each"
+    summary+="; the long one had $(((end_count - start_count) / duration)) verdicts/s"
 fi
-wait "${load_pids[@]}"
+wait "${load_pids[@]}" || [ "$workload" = sharing ]
 cat load-1.log
+echo "${summary:-}"
 echo "coordinator: $(ps -o times= -p "$coordinator_pid" | xargs) s of CPU, $(grep VmHWM "/proc/$coordinator_pid/status" | xargs)"
 
 read -r id verdict_count < <(find_largest_campaign)

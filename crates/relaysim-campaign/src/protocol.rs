@@ -91,6 +91,8 @@ impl ReleaseVersion {
 pub trait Coordinator: Send + Sync + 'static {
     /// False in a simulation, which has only [`Self::intercept_execution`]. A worker then searches for no divergence.
     const HAS_EXECUTABLE_BUILDS: bool = true;
+    /// Whether short runs can wait for each other on one core. [`Self::intercept_execution`] would bypass that wait.
+    const CHAINS_RUNS: bool = Self::HAS_EXECUTABLE_BUILDS;
 
     /// Whether a seed's first failure is saved under the key of its verdict, which then needs no second upload. If
     /// another verdict follows, that bundle remains among those of the verdicts.

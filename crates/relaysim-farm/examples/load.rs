@@ -88,6 +88,8 @@ struct MockCoordinator {
 }
 
 impl Coordinator for MockCoordinator {
+    const CHAINS_RUNS: bool = false;
+
     async fn intercept_execution<E: Send>(
         &self,
         request: &RunRequest,

@@ -11,6 +11,7 @@ use crate::{
     AttemptError, ExchangeRequest, ExchangeResponse, Execution, HeldLease, Lease, LeaseId, Report, Requirement,
     SeedSet, WorkerDescription, format_unique_name,
 };
+use itertools::Itertools;
 use relaysim_format::{BuildId, Verdict};
 use relaysim_runner::verdict_policy::round_seconds;
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +33,9 @@ const FAILURE_DELAY_DIVISOR: u32 = 10;
 const MAX_UNSENT_BYTES: u64 = 2 << 20;
 /// The first report of the time for which a campaign's first execution has run. The delay then doubles.
 const FIRST_PROGRESS_DELAY: Duration = Duration::from_millis(250);
+/// The limits on the tasks that take a core together.
+const MAX_CHAIN_WORK: Duration = Duration::from_millis(200);
+const MAX_CHAIN_LENGTH: u64 = 32;
 
 /// Identifies a task.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
@@ -80,6 +84,8 @@ pub enum TaskResult {
 struct RunningTask {
     start_time: Duration,
     is_stalled: bool,
+    /// The first seed of its chain, whose tasks have one core.
+    chain_seed: Option<u64>,
 }
 
 struct LeaseProgress {
@@ -143,7 +149,8 @@ impl WorkerState {
 
     fn count_free_cores(&self) -> u32 {
         let count_cores = |progress: &LeaseProgress| {
-            progress.running_tasks.values().filter(|task| !task.is_stalled).count() as u32
+            let tasks = progress.running_tasks.iter().filter(|(_, task)| !task.is_stalled);
+            tasks.map(|(seed, task)| task.chain_seed.unwrap_or(*seed)).dedup().count() as u32
                 * self.count_task_cores(&progress.lease)
         };
         self.description.core_count.saturating_sub(self.leases.values().map(count_cores).sum())
@@ -158,9 +165,30 @@ impl WorkerState {
         }
         let progress = self.leases.get_mut(&lease_id)?;
         let seed = progress.queued_seeds.pop_first()?;
-        progress.running_tasks.insert(seed, RunningTask { start_time: now, is_stalled: false });
+        progress.running_tasks.insert(seed, RunningTask { start_time: now, is_stalled: false, chain_seed: None });
         self.last_start_time = now;
         Some(Task { id: TaskId { lease_id, seed }, lease })
+    }
+
+    /// Returns the short tasks that follow `first`, the last result of [`Self::take_task`], on its core.
+    pub fn take_chained_tasks(&mut self, first: &Task) -> Vec<Task> {
+        let (TaskId { lease_id, seed: first_seed }, lease) = (first.id, &first.lease);
+        let progress = self.leases.get_mut(&lease_id).expect("a lease remains while its task runs");
+        let is_plain = lease.executions.is_empty() && lease.options.shard_count == 1 && !lease.options.has_trials();
+        let length = lease.mean_run_time.filter(|_| is_plain).map_or(0.0, |time| MAX_CHAIN_WORK.div_duration_f64(time));
+        let mut seeds = Vec::new();
+        while (seeds.len() as u64) + 1 < MAX_CHAIN_LENGTH.min(length as u64)
+            // The other cores get equal parts of the last seeds.
+            && seeds.len() as u64 * u64::from(self.description.core_count - 1) < progress.queued_seeds.count_seeds()
+        {
+            seeds.extend(progress.queued_seeds.pop_first());
+        }
+        for seed in seeds.iter().chain(seeds.first().and(Some(&first_seed))) {
+            let task =
+                RunningTask { start_time: self.last_start_time, is_stalled: false, chain_seed: Some(first_seed) };
+            progress.running_tasks.insert(*seed, task);
+        }
+        seeds.into_iter().map(|seed| Task { id: TaskId { lease_id, seed }, lease: lease.clone() }).collect()
     }
 
     /// Marks a task that has waited so long for its build that it leaves its cores to other campaigns.
@@ -176,7 +204,7 @@ impl WorkerState {
         if let Some(task) =
             self.leases.get_mut(&id.lease_id).and_then(|progress| progress.running_tasks.get_mut(&id.seed))
         {
-            *task = RunningTask { start_time: now, is_stalled: false };
+            (task.start_time, task.is_stalled) = (now, false);
             self.last_start_time = now;
         }
     }
@@ -196,7 +224,7 @@ impl WorkerState {
             TaskResult::Verdict(verdict) => Some(&verdict.outcome),
             TaskResult::Undecided(executions, _) => executions.last().map(|execution| &execution.outcome),
         };
-        if let Some((task, outcome)) = task.zip(outcome) {
+        if let Some((task, outcome)) = task.filter(|task| task.chain_seed.is_none()).zip(outcome) {
             let run_time = Duration::try_from_secs_f64(outcome.wall_seconds).unwrap_or_default();
             let overhead = now.saturating_sub(task.start_time).saturating_sub(run_time).min(MAX_PREFETCH_TIME);
             self.task_overhead = (3 * self.task_overhead + overhead) / 4;

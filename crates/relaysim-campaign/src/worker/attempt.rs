@@ -2,6 +2,7 @@
 
 use super::WorkerOptions;
 use super::bundle_cache::BundleCache;
+use super::run_chain::{ExecutionGuard, RunChain};
 use crate::error::format_error;
 use crate::protocol::{AttemptError, Coordinator, Execution, FailureOrigin, PrefixCheck, TaskId};
 use crate::store::{format_pass_key, format_provisional_key};
@@ -54,7 +55,7 @@ pub(super) struct AttemptContext<C> {
     pub coordinator: C,
     pub options: WorkerOptions,
     /// One permit per core. A stalled attempt that gets its build must wait for those that have replaced it.
-    pub execution_permits: Semaphore,
+    pub execution_permits: Arc<Semaphore>,
     pub bundle_cache: BundleCache,
     /// A server that has started from a damaged file is never found again.
     pub fork_servers: Mutex<BTreeMap<(BuildId, FileVersion), ForkServerPool>>,
@@ -76,6 +77,8 @@ pub(super) struct Attempt<C> {
     pub worker_name: String,
     pub task: Task,
     pub run_timeout: RunTimeout,
+    /// Executes its run, if it shares a core with other short ones.
+    pub chain: Option<Arc<RunChain>>,
     /// Ends the executions of the attempt, but not the report of one that has ended.
     pub cancellation: CancellationToken,
     /// The executions that have ended, which are reported even if the attempt then fails.
@@ -112,15 +115,6 @@ impl From<ReplayError> for Interruption {
 fn create_empty_pass(start_time: Instant) -> relaysim_runner::Execution {
     let summary = RunSummary { result: RunResult::Passed, ..RunSummary::from_usage_error(String::new()) };
     relaysim_runner::Execution { wall_time: start_time.elapsed(), ..relaysim_runner::Execution::new(summary) }
-}
-
-/// Kills an execution when the future that waits for it is dropped.
-struct ExecutionGuard(Cancellation);
-
-impl Drop for ExecutionGuard {
-    fn drop(&mut self) {
-        self.0.cancel();
-    }
 }
 
 impl<C: Coordinator> Attempt<C> {
@@ -341,7 +335,10 @@ impl<C: Coordinator> Attempt<C> {
             && spec.shard_count.is_one()
             && !self.context.coordinator.saves_passes();
         let is_replay = !spec.is_original_input(self.task.id.seed, &request.spec);
-        let (build, permit) = self.acquire_resources().await?;
+        let (build, permit) = match self.chain {
+            Some(_) => (self.run_until_cancelled(async { Ok(self.fetch_build().await?) }).await?, None),
+            None => self.acquire_resources().await.map(|(build, permit)| (build, Some(permit)))?,
+        };
         let result = match self.execute_seed(&request, &build).await {
             // The build was damaged after the fetch. Failing all attempts that hold it would quarantine the worker.
             Err(Interruption::Campaign(_)) => self.execute_seed(&request, &*self.fetch_build().await?).await?,
@@ -523,23 +520,27 @@ impl<C: Coordinator> Attempt<C> {
         self.finalize_verdict(SeedExecution { outcome, bundle }, Some(pair[1].outcome.worker.clone())).await.map(Some)
     }
 
+    /// Fails unless `build` is intact.
+    async fn create_executable(&self, build: &VerifiedBuild) -> Result<Executable, CampaignError> {
+        let (key, lease) = ((build.id(), build.verify_digest().await?), &self.task.lease);
+        // Each further execution of a seed is a new process, so a comparison covers the random addresses and the fork.
+        let is_forked = self.task.get_executions().is_empty()
+            && !lease.is_duplicate
+            && lease.mean_run_time.is_some_and(|time| time < MAX_FORKED_RUN_TIME);
+        Ok(Executable::new(build.path())
+            .with_fork_servers(is_forked.then(|| self.context.lock_fork_servers().entry(key).or_default().clone()))
+            .with_runner(self.context.options.runner.clone())
+            .with_run_timeout(self.run_timeout.clone())
+            .with_location_cache(self.result_set.locations.clone()))
+    }
+
     /// Calls the blocking `operation`, and discards its result unless `build` is intact before and after it.
     async fn with_executable<T: Send + 'static>(
         &self,
         build: &VerifiedBuild,
         operation: impl FnOnce(&Executable, &Cancellation) -> T + Send + 'static,
     ) -> Result<T, CampaignError> {
-        let key = (build.id(), build.verify_digest().await?);
-        // Each further execution of a seed is a new process, so a comparison covers the random addresses and the fork.
-        let fork_servers = (self.task.get_executions().is_empty()
-            && !self.task.lease.is_duplicate
-            && self.task.lease.mean_run_time.is_some_and(|time| time < MAX_FORKED_RUN_TIME))
-        .then(|| self.context.lock_fork_servers().entry(key).or_default().clone());
-        let executable = Executable::new(build.path())
-            .with_fork_servers(fork_servers)
-            .with_runner(self.context.options.runner.clone())
-            .with_run_timeout(self.run_timeout.clone())
-            .with_location_cache(self.result_set.locations.clone());
+        let executable = self.create_executable(build).await?;
         let cancellation = Cancellation::new();
         let guard = ExecutionGuard(cancellation.clone());
         let mut task = tokio::task::spawn_blocking(move || operation(&executable, &cancellation));
@@ -562,7 +563,14 @@ impl<C: Coordinator> Attempt<C> {
     ) -> Result<relaysim_runner::Execution, Interruption> {
         let copy = request.clone();
         let execute = move |executable: &Executable, cancellation: &_| executable.execute_seed(&copy, cancellation);
-        let execution = async { Ok(self.with_executable(build, execute).await??) };
+        let execution = async {
+            let Some(chain) = &self.chain else { return Ok(self.with_executable(build, execute).await??) };
+            let executable = self.create_executable(build).await?;
+            let execute = move |cancellation: &_| execute(&executable, cancellation);
+            let result = chain.execute_run(&self.cancellation, execute).await;
+            build.verify_digest().await?;
+            Ok(result?)
+        };
         self.context.coordinator.intercept_execution(request, execution).await
     }
 

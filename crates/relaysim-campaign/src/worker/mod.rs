@@ -2,6 +2,7 @@
 
 mod attempt;
 mod bundle_cache;
+mod run_chain;
 
 use crate::protocol::{AttemptError, Coordinator, ExchangeResponse, TaskId, WorkerDescription};
 use crate::{CampaignError, CampaignId, ResultSetId};
@@ -10,6 +11,7 @@ use bundle_cache::BundleCache;
 use relaysim_runner::verdict_policy::{compute_default_run_timeout, extend_run_timeout};
 use relaysim_runner::{RunTimeout, RunnerCommand};
 use relaysim_scheduler::{Task, TaskResult, WorkerState, format_unique_name};
+use run_chain::RunChain;
 use std::collections::{BTreeMap, HashMap};
 use std::num::NonZeroUsize;
 use std::pin::pin;
@@ -73,7 +75,7 @@ impl<C: Coordinator> Worker<C> {
         let context = Arc::new(AttemptContext {
             coordinator,
             options,
-            execution_permits: Semaphore::new(job_count),
+            execution_permits: Semaphore::new(job_count).into(),
             bundle_cache: BundleCache::new(job_count),
             fork_servers: Default::default(),
             build_event_sender,
@@ -189,25 +191,33 @@ impl<C: Coordinator> Worker<C> {
 
     fn start_attempts(&mut self) {
         while let Some(task) = self.state.take_task(self.get_time()) {
-            let key = (task.id.lease_id.result_set_id, task.lease.options.spec_digest.clone());
-            let options = &self.context.options;
-            let attempt = Arc::new(Attempt {
-                context: self.context.clone(),
-                worker_name: if options.local_campaign.is_some() { &options.name } else { self.state.name() }
-                    .to_owned(),
-                run_timeout: RunTimeout::new(self.compute_run_timeout(&task)),
-                result_set: self.result_sets.entry(key).or_default().clone(),
-                task,
-                cancellation: CancellationToken::new(),
-                new_executions: Default::default(),
-                loaded_bundles: Default::default(),
-            });
-            if self.result_sets.len() > MAX_CACHED_RESULT_SET_COUNT {
-                self.result_sets.pop_first();
+            let later_tasks = if C::CHAINS_RUNS { self.state.take_chained_tasks(&task) } else { Vec::new() };
+            let chain = (!later_tasks.is_empty()).then(|| RunChain::new(self.context.execution_permits.clone()));
+            for task in std::iter::once(task).chain(later_tasks) {
+                self.start_attempt(task, chain.clone());
             }
-            self.running_attempts.insert(attempt.task.id, attempt.clone());
-            self.results.spawn(async move { (attempt.task.id, attempt.compute_result().await) });
         }
+    }
+
+    fn start_attempt(&mut self, task: Task, chain: Option<Arc<RunChain>>) {
+        let key = (task.id.lease_id.result_set_id, task.lease.options.spec_digest.clone());
+        let options = &self.context.options;
+        let attempt = Arc::new(Attempt {
+            context: self.context.clone(),
+            worker_name: if options.local_campaign.is_some() { &options.name } else { self.state.name() }.to_owned(),
+            run_timeout: RunTimeout::new(self.compute_run_timeout(&task)),
+            chain,
+            result_set: self.result_sets.entry(key).or_default().clone(),
+            task,
+            cancellation: CancellationToken::new(),
+            new_executions: Default::default(),
+            loaded_bundles: Default::default(),
+        });
+        if self.result_sets.len() > MAX_CACHED_RESULT_SET_COUNT {
+            self.result_sets.pop_first();
+        }
+        self.running_attempts.insert(attempt.task.id, attempt.clone());
+        self.results.spawn(async move { (attempt.task.id, attempt.compute_result().await) });
     }
 
     /// Waits for the end of an attempt or for an event of its build, and records that.
