@@ -11,6 +11,7 @@ use futures_util::TryStreamExt;
 use itertools::Itertools;
 use relaysim_scheduler::{AcceptedBatch, EncodedPasses, PassEncoder, ResultSet, decode_record, encode_record};
 use sqlx::AssertSqlSafe;
+use std::mem::take;
 use std::time::Instant;
 
 /// A row with fewer passes is small. The index `small_batches` has the same number.
@@ -19,40 +20,54 @@ const MIN_PASS_COUNT: u64 = 16;
 const MIN_LARGE_PASS_COUNT: u64 = 128;
 /// The rows of an active result set are merged once they have this many passes.
 const MERGED_PASS_COUNT: u64 = 256;
-/// Medium rows that arrive faster stay as they are, so that their merges hold the lock for at most 5% of the time.
-const MAX_MEDIUM_PASSES_PER_SECOND: f64 = 2000.0;
+/// With this size as JSON, `MIN_PASS_COUNT` passes suffice. It bounds the time of a merge.
+const MERGED_JSON_BYTES: u64 = 4 << 20;
+/// Medium rows whose JSON arrives faster stay as they are, so that their merges hold the lock for about 5% of the time.
+const MAX_MEDIUM_BYTES_PER_SECOND: f64 = 2e6;
 
-/// What this process has stored of a result set since its last merge. It only triggers the next.
-#[derive(Debug)]
-pub(super) struct UnmergedRows {
-    first_revision: i64,
-    small_pass_count: u64,
-    medium_pass_count: u64,
+#[derive(Clone, Copy, Debug, Default)]
+struct RowSize {
+    pass_count: u64,
+    json_bytes: u64,
 }
 
-/// The number of passes in medium rows that this process can merge now.
+/// What this process has stored of a result set since its last merge. It only triggers the next.
+#[derive(Debug, Default)]
+pub(super) struct UnmergedRows {
+    first_revision: i64,
+    small: RowSize,
+    medium: RowSize,
+}
+
+/// The size as JSON of the medium rows that this process can merge now.
 #[derive(Debug)]
 pub(super) struct MergeBudget {
-    pass_count: f64,
+    byte_count: f64,
     update_time: Instant,
 }
 
 impl Default for MergeBudget {
     fn default() -> Self {
-        Self { pass_count: MAX_MEDIUM_PASSES_PER_SECOND, update_time: Instant::now() }
+        Self { byte_count: MAX_MEDIUM_BYTES_PER_SECOND, update_time: Instant::now() }
     }
 }
 
 impl MergeBudget {
-    /// Returns whether it had `pass_count` passes.
-    fn take_passes(&mut self, pass_count: u64) -> bool {
+    /// Returns whether it had `byte_count` bytes.
+    fn take_bytes(&mut self, byte_count: u64) -> bool {
         let elapsed_time = std::mem::replace(&mut self.update_time, Instant::now()).elapsed();
-        self.pass_count += elapsed_time.as_secs_f64() * MAX_MEDIUM_PASSES_PER_SECOND;
-        self.pass_count = self.pass_count.min(MAX_MEDIUM_PASSES_PER_SECOND);
-        let has_passes = self.pass_count >= pass_count as f64;
-        self.pass_count -= if has_passes { pass_count as f64 } else { 0.0 };
-        has_passes
+        self.byte_count += elapsed_time.as_secs_f64() * MAX_MEDIUM_BYTES_PER_SECOND;
+        self.byte_count = self.byte_count.min(MAX_MEDIUM_BYTES_PER_SECOND);
+        let has_bytes = self.byte_count >= byte_count as f64;
+        self.byte_count -= if has_bytes { byte_count as f64 } else { 0.0 };
+        has_bytes
     }
+}
+
+fn is_merge_due(sizes: &[RowSize], is_inactive: bool) -> bool {
+    let pass_count: u64 = sizes.iter().map(|size| size.pass_count).sum();
+    let is_large = sizes.iter().map(|size| size.json_bytes).sum::<u64>() >= MERGED_JSON_BYTES;
+    pass_count >= if is_inactive || is_large { MIN_PASS_COUNT } else { MERGED_PASS_COUNT }
 }
 
 /// A row that a merged one has replaced.
@@ -87,10 +102,11 @@ impl WriteTransaction {
     pub(super) fn count_small_batches(&mut self, batches: &[AcceptedBatch]) {
         for AcceptedBatch { result_set_id, batch } in batches {
             if let count @ 1..MIN_LARGE_PASS_COUNT = batch.passed_seeds.count_seeds() {
-                let new_rows =
-                    UnmergedRows { first_revision: self.revision, small_pass_count: 0, medium_pass_count: 0 };
+                let new_rows = UnmergedRows { first_revision: self.revision, ..Default::default() };
                 let rows = self.writer.unmerged_rows.entry(*result_set_id).or_insert(new_rows);
-                *if count < MIN_PASS_COUNT { &mut rows.small_pass_count } else { &mut rows.medium_pass_count } += count;
+                let size = if count < MIN_PASS_COUNT { &mut rows.small } else { &mut rows.medium };
+                size.pass_count += count;
+                size.json_bytes += batch.decoded_pass_bytes.min(i32::MAX as u64);
             }
         }
     }
@@ -101,20 +117,18 @@ impl WriteTransaction {
         inactive_sets: &[(ResultSetId, ResultSet)],
     ) -> Result<(), CampaignError> {
         let scheduler = &self.cache.as_ref().expect("the transaction has loaded the scheduler").scheduler;
-        let is_inactive = |id| scheduler.get_result_set(id).is_none();
         let (Writer { unmerged_rows, merge_budget, .. }, mut merges) = (&mut *self.writer, Vec::new());
         unmerged_rows.retain(|&id, rows| {
-            let min_count = if is_inactive(id) { MIN_PASS_COUNT } else { MERGED_PASS_COUNT };
-            if rows.small_pass_count + rows.medium_pass_count < min_count {
-                return !is_inactive(id);
+            let is_inactive = scheduler.get_result_set(id).is_none();
+            if is_merge_due(&[rows.small, rows.medium], is_inactive) {
+                let has_budget = merge_budget.take_bytes(take(&mut rows.medium).json_bytes);
+                if has_budget || is_merge_due(&[rows.small], is_inactive) {
+                    merges.push((id, if has_budget { rows.first_revision } else { self.revision }));
+                    rows.small = RowSize::default();
+                }
+                rows.first_revision = self.revision;
             }
-            let has_budget = merge_budget.take_passes(rows.medium_pass_count);
-            if has_budget || rows.small_pass_count >= min_count {
-                merges.push((id, if has_budget { rows.first_revision } else { self.revision }));
-                rows.small_pass_count = 0;
-            }
-            (rows.first_revision, rows.medium_pass_count) = (self.revision, 0);
-            !is_inactive(id)
+            !is_inactive
         });
         // Nobody reads a list of trials again.
         merges.retain(|(id, _)| {
