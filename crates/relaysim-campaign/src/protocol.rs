@@ -136,7 +136,15 @@ pub trait Coordinator: Send + Sync + 'static {
     /// Returns the local copy of a build, which remains while the result is held.
     fn fetch_build(&self, build_id: BuildId) -> impl Future<Output = Result<Arc<VerifiedBuild>, CampaignError>> + Send;
 
-    /// Returns the builds that [`Self::fetch_build`] need not download.
+    /// Like [`Self::fetch_build`], but the file can be the [run image](relaysim_runner::write_run_image) until a call of that.
+    fn fetch_run_image(
+        &self,
+        build_id: BuildId,
+    ) -> impl Future<Output = Result<Arc<VerifiedBuild>, CampaignError>> + Send {
+        self.fetch_build(build_id)
+    }
+
+    /// Returns the builds that [`Self::fetch_run_image`] need not download.
     fn list_cached_builds(&self) -> BTreeSet<BuildId>;
 
     /// Returns the directory in the store for the bundles of a result set's verdicts.

@@ -2,6 +2,7 @@
 
 use crate::CampaignError;
 use relaysim_format::BuildId;
+use relaysim_runner::StorageError;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
@@ -19,14 +20,31 @@ pub type FileVersion = (u64, u64, i64, i64);
 pub struct VerifiedBuild {
     id: BuildId,
     path: PathBuf,
-    /// The version that had the digest `id`, and when that result expires.
-    last_verification: Mutex<Option<(FileVersion, Instant)>>,
+    state: Mutex<VerificationState>,
+}
+
+#[derive(Debug, Default)]
+struct VerificationState {
+    /// The digest of the build's [run image](relaysim_runner::write_run_image), while the file can be that.
+    image_digest: Option<BuildId>,
+    /// The version that had one of the two digests, and when that result expires.
+    last_verification: Option<(FileVersion, Instant)>,
 }
 
 impl VerifiedBuild {
     /// Refers to the build `id` in an output or cache `directory`. The file need not exist yet.
     pub fn new(directory: &Path, id: BuildId) -> Self {
-        Self { id, path: relaysim_runner::get_build_path(directory, id), last_verification: Mutex::default() }
+        Self { id, path: relaysim_runner::get_build_path(directory, id), state: Mutex::default() }
+    }
+
+    /// Lets the file be the run image with `digest` too, or with `None`, only the whole build.
+    pub async fn set_image_digest(&self, digest: Option<BuildId>) {
+        *self.state.lock().await = VerificationState { image_digest: digest, last_verification: None };
+    }
+
+    /// Returns whether the file can be a run image.
+    pub async fn accepts_image(&self) -> bool {
+        self.state.lock().await.image_digest.is_some()
     }
 
     /// The expected digest.
@@ -39,9 +57,9 @@ impl VerifiedBuild {
         &self.path
     }
 
-    /// Fails if the file is missing or does not have the digest `id`. Returns the version that has it.
+    /// Fails if the file is missing or has another digest. Returns the verified version.
     pub async fn verify_digest(&self) -> Result<FileVersion, CampaignError> {
-        let mut last_verification = self.last_verification.lock().await;
+        let VerificationState { image_digest, last_verification } = &mut *self.state.lock().await;
         let (id, path, start_time) = (self.id, &self.path, Instant::now());
         let metadata = path.metadata().map_err(|source| CampaignError::File { path: path.clone(), source })?;
         let version = (metadata.ino(), metadata.size(), metadata.ctime(), metadata.ctime_nsec());
@@ -50,7 +68,10 @@ impl VerifiedBuild {
         {
             *last_verification = None;
             let path = path.clone();
-            tokio::task::spawn_blocking(move || relaysim_runner::verify_build(&path, id)).await??;
+            match tokio::task::spawn_blocking(move || relaysim_runner::verify_build(&path, id)).await? {
+                Err(StorageError::BuildMismatch { actual, .. }) if Some(actual) == *image_digest => {}
+                result => result?,
+            }
             *last_verification = Some((version, start_time + start_time.elapsed() * DIGEST_LIFETIME_FACTOR));
         }
         Ok(version)

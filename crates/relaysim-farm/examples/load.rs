@@ -128,12 +128,16 @@ impl Coordinator for MockCoordinator {
     }
 
     async fn fetch_build(&self, build_id: BuildId) -> Result<Arc<VerifiedBuild>, CampaignError> {
+        self.workload.remote.fetch_build(build_id).await
+    }
+
+    async fn fetch_run_image(&self, build_id: BuildId) -> Result<Arc<VerifiedBuild>, CampaignError> {
         if let Some(build) = self.cached_builds.lock().expect("no holder of the lock panics").get(&build_id) {
             return Ok(build.clone());
         }
         self.workload.download_count.fetch_add(1, Relaxed);
         sleep(*self.workload.arguments.download_duration).await;
-        let build = self.workload.remote.fetch_build(build_id).await?;
+        let build = self.workload.remote.fetch_run_image(build_id).await?;
         self.cached_builds.lock().expect("no holder of the lock panics").insert(build_id, build.clone());
         Ok(build)
     }

@@ -3,12 +3,23 @@
 use relaysim_campaign::CampaignError;
 use relaysim_format::BuildId;
 use std::fs::{File, Permissions};
-use std::io::{Read, Seek};
+use std::io::{self, Read, Seek, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 pub(crate) const MAX_COMPRESSED_BUILD_BYTES: usize = 1 << 30;
 const MAX_BUILD_BYTES: u64 = 4 << 30;
+/// Higher levels take six times as long, and save under 2% (journal/run-images.md).
+const IMAGE_COMPRESSION_LEVEL: i32 = 9;
+const SPARSE_CHUNK_BYTES: usize = 64 << 10;
+
+/// What a download has of a build.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum BuildForm {
+    Whole,
+    /// The stream of its [run image](relaysim_runner::write_run_image), after the build's ID and the image's digest.
+    RunImage,
+}
 
 pub(crate) fn compress_build(path: &Path) -> Result<Vec<u8>, CampaignError> {
     let result = File::open(path).and_then(|file| zstd::encode_all(file, zstd::DEFAULT_COMPRESSION_LEVEL));
@@ -34,19 +45,64 @@ pub(crate) fn verify_compressed_build(compressed: impl Read, expected: BuildId) 
     }))
 }
 
-/// Atomically replaces `path` with the build `expected`. A damaged stream fills neither memory nor the disk.
-pub(crate) fn extract_build(mut compressed: File, expected: BuildId, path: &Path) -> Result<(), CampaignError> {
+/// Returns the [`BuildForm::RunImage`] of the verified stream `compressed`.
+pub(crate) fn compress_run_image(compressed: &[u8], id: BuildId) -> io::Result<Vec<u8>> {
+    let mut encoder = zstd::Encoder::new(Vec::new(), IMAGE_COMPRESSION_LEVEL)?;
+    let mut output = HashingWriter(blake3::Hasher::new(), &mut encoder);
+    relaysim_runner::write_run_image(zstd::Decoder::with_buffer(compressed)?, &mut output)?;
+    let digest = output.0.finalize();
+    Ok([&id.0[..], digest.as_bytes(), &encoder.finish()?].concat())
+}
+
+struct HashingWriter<W>(blake3::Hasher, W);
+
+impl<W: Write> Write for HashingWriter<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.update(bytes);
+        self.1.write_all(bytes).map(|()| bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.1.flush()
+    }
+}
+
+/// Leaves holes for the zeros, which are most of a run image.
+fn copy_sparsely(mut input: impl Read, mut output: &File) -> io::Result<()> {
+    let (mut chunk, zeros) = (Vec::new(), vec![0; SPARSE_CHUNK_BYTES]);
+    while input.by_ref().take(SPARSE_CHUNK_BYTES as u64).read_to_end(&mut chunk)? > 0 {
+        if chunk == zeros { output.seek_relative(SPARSE_CHUNK_BYTES as i64) } else { output.write_all(&chunk) }?;
+        chunk.clear();
+    }
+    output.set_len(output.stream_position()?)
+}
+
+/// Atomically replaces `path` with the build `id`, or with its image. Returns the digest of that file.
+/// A damaged stream fills neither memory nor the disk.
+pub(crate) fn extract_build(
+    mut compressed: File,
+    id: BuildId,
+    form: BuildForm,
+    path: &Path,
+) -> Result<BuildId, CampaignError> {
     let convert_error = |source| CampaignError::File { path: path.into(), source };
     compressed.rewind().map_err(convert_error)?;
+    let mut digests = [id.0; 2];
+    if form == BuildForm::RunImage && (compressed.read_exact(digests.as_flattened_mut()).is_err() || digests[0] != id.0)
+    {
+        return Err(CampaignError::InvalidInput(format!("the download is no run image of build {id}")));
+    }
+    let (expected, start) = (BuildId(digests[1]), compressed.stream_position().map_err(convert_error)?);
     verify_compressed_build(&compressed, expected)?;
-    compressed.rewind().map_err(convert_error)?;
+    compressed.seek(io::SeekFrom::Start(start)).map_err(convert_error)?;
     // Another process that shares the directory can execute `path` as soon as it is replaced.
     let output =
         tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempfile_in(path.with_file_name(""));
     let output = output.map_err(convert_error)?;
-    zstd::stream::copy_decode(compressed, &output).map_err(convert_error)?;
+    zstd::Decoder::new(compressed).and_then(|input| copy_sparsely(input, output.as_file())).map_err(convert_error)?;
     output.into_temp_path().persist(path).map_err(|error| convert_error(error.error))?;
-    Ok(relaysim_runner::verify_build(path, expected)?)
+    relaysim_runner::verify_build(path, expected)?;
+    Ok(expected)
 }
 
 #[cfg(test)]
@@ -54,12 +110,26 @@ mod tests {
     use super::*;
 
     #[test]
+    fn image_of_another_build_or_with_another_byte_is_refused() {
+        let (directory, contents) = (tempfile::tempdir().unwrap(), b"contents");
+        let (id, path) = (BuildId::compute(contents), directory.path().join("build"));
+        let image = compress_run_image(&zstd::encode_all(&contents[..], 1).unwrap(), id).unwrap();
+        for damaged_index in [Some(0), Some(32), Some(image.len() - 1), None] {
+            let (mut image, mut file) = (image.clone(), tempfile::tempfile().unwrap());
+            damaged_index.into_iter().for_each(|index| image[index] ^= 1);
+            file.write_all(&image).unwrap();
+            let result = extract_build(file, id, BuildForm::RunImage, &path);
+            assert_eq!([result.is_ok(), path.exists()], [damaged_index.is_none(); 2], "{damaged_index:?}");
+        }
+    }
+
+    #[test]
     fn build_stays_executable_while_it_is_replaced() {
         let (directory, contents) = (tempfile::tempdir().unwrap(), vec![0; 4 << 20]);
         let (path, compressed) = (directory.path().join("build"), tempfile::tempfile().unwrap());
         zstd::stream::copy_encode(&*contents, &compressed, 1).unwrap();
         let id = BuildId::compute(&contents);
-        let replace_build = || extract_build(compressed.try_clone().unwrap(), id, &path).unwrap();
+        let replace_build = || _ = extract_build(compressed.try_clone().unwrap(), id, BuildForm::Whole, &path).unwrap();
         replace_build();
         std::thread::scope(|scope| {
             let writer = scope.spawn(|| (0..10).for_each(|_| replace_build()));

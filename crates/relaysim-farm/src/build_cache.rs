@@ -1,6 +1,7 @@
 //! A worker's downloaded builds.
 
 use crate::FarmClient;
+use crate::build_archive::BuildForm;
 use relaysim_campaign::format_error;
 use relaysim_campaign::{CampaignError, VerifiedBuild};
 use relaysim_format::BuildId;
@@ -20,8 +21,9 @@ const LOCK_FILE_NAME: &str = "lock";
 struct Entry {
     /// Every other reference is an attempt that needs the file.
     build: Arc<VerifiedBuild>,
-    /// Makes concurrent attempts share a download.
-    download_lock: Arc<tokio::sync::Mutex<()>>,
+    /// Makes concurrent attempts share a download. Once the file has been the whole build, an attempt can rely on
+    /// that, so no image replaces it.
+    has_been_whole: Arc<tokio::sync::Mutex<bool>>,
 }
 
 /// A private directory with the most recently used builds. Dropping it deletes them.
@@ -50,26 +52,45 @@ impl BuildCache {
         Ok(Self { _lock: lock.persist(directory.path().join(LOCK_FILE_NAME))?, directory, entries: Mutex::default() })
     }
 
-    /// Returns the build `id`, after downloading it if it is missing or damaged.
-    pub async fn fetch_build(&self, client: &FarmClient, id: BuildId) -> Result<Arc<VerifiedBuild>, CampaignError> {
+    /// Returns the build `id`, after downloading it if it is missing, damaged, or only an image although `form` is not.
+    pub async fn fetch_build(
+        &self,
+        client: &FarmClient,
+        id: BuildId,
+        form: BuildForm,
+    ) -> Result<Arc<VerifiedBuild>, CampaignError> {
         let start_time = Instant::now();
-        let Entry { build, download_lock } = self.use_entry(id);
-        let _download_guard = download_lock.lock().await;
-        let Err(error) = build.verify_digest().await else { return Ok(build) };
-        if fs::remove_file(build.path()).is_ok() {
-            tracing::warn!("downloading a cached build again: {}", format_error(&error));
+        let Entry { build, has_been_whole } = self.use_entry(id);
+        // Other runs continue while the whole build replaces its image.
+        if form == BuildForm::RunImage && build.verify_digest().await.is_ok() {
+            return Ok(build);
         }
+        let mut has_been_whole = has_been_whole.lock().await;
+        match build.verify_digest().await {
+            Ok(_) if *has_been_whole || form == BuildForm::RunImage => return Ok(build),
+            Err(error) if fs::remove_file(build.path()).is_ok() => {
+                tracing::warn!("downloading a cached build again: {}", format_error(&error));
+            }
+            _ => {}
+        }
+        let form = if *has_been_whole { BuildForm::Whole } else { form };
         self.evict_builds(MAX_BUILD_COUNT);
         // The wait for another attempt's download counts, so attempts that need a missing build fail together.
         let client =
             client.clone().with_retry_timeout(FarmClient::OBJECT_RETRY_TIMEOUT.saturating_sub(start_time.elapsed()));
-        while let Err(error) = client.download_build(id, self.directory.path()).await {
+        let digest = loop {
+            let error = match client.replace_build(id, form, build.path().into()).await {
+                Ok(digest) => break digest,
+                Err(error) => error,
+            };
             let is_full = matches!(&error, CampaignError::File { source, .. }
                 if [ErrorKind::StorageFull, ErrorKind::QuotaExceeded].contains(&source.kind()));
             if !is_full || self.evict_builds(0) == 0 {
                 return Err(error);
             }
-        }
+        };
+        *has_been_whole = digest == id;
+        build.set_image_digest((digest != id).then_some(digest)).await;
         // A run unpacks the shared libraries that its build contains into the same file system.
         if let (Ok(statistics), Ok(metadata)) = (rustix::fs::statvfs(build.path()), build.path().metadata())
             && statistics.f_bavail * statistics.f_frsize < metadata.len()
@@ -92,7 +113,7 @@ impl BuildCache {
         let mut entries = self.lock_entries();
         let entry = entries.extract_if(.., |entry| entry.build.id() == id).next().unwrap_or_else(|| Entry {
             build: Arc::new(VerifiedBuild::new(self.directory.path(), id)),
-            download_lock: Arc::default(),
+            has_been_whole: Arc::default(),
         });
         entries.push(entry.clone());
         entry

@@ -7,7 +7,7 @@ mod transport;
 pub use connector::{ClientSecurity, PLAIN_HTTP_VARIABLE};
 
 use crate::api::{self, BuildStatus, VerdictPage};
-use crate::build_archive::{compress_build, extract_build};
+use crate::build_archive::{BuildForm, compress_build, extract_build};
 use crate::{Token, TrialResults};
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -120,20 +120,31 @@ impl FarmClient {
     pub async fn download_build(&self, id: BuildId, cache_directory: &Path) -> Result<PathBuf, CampaignError> {
         let path = relaysim_runner::get_build_path(cache_directory, id);
         let cached_path = path.clone();
-        if spawn_blocking(move || relaysim_runner::verify_build(&cached_path, id)).await?.is_ok() {
-            return Ok(path);
+        if spawn_blocking(move || relaysim_runner::verify_build(&cached_path, id)).await?.is_err() {
+            self.replace_build(id, BuildForm::Whole, path.clone()).await?;
         }
+        Ok(path)
+    }
+
+    /// Downloads the build `id` to `path`. Returns the digest of that file.
+    pub(crate) async fn replace_build(
+        &self,
+        id: BuildId,
+        form: BuildForm,
+        path: PathBuf,
+    ) -> Result<BuildId, CampaignError> {
         let directory = path.with_file_name("");
         let create_file = || {
             std::fs::create_dir_all(&directory)?;
             tempfile::tempfile_in(&directory).map(tokio::fs::File::from_std)
         };
-        let compressed = self.stream_response(Method::GET, &format!("/api/builds/{id}"), identity, create_file).await;
+        let url_path = format!("/api/builds/{id}{}", if form == BuildForm::RunImage { "/image" } else { "" });
+        let compressed = self.stream_response(Method::GET, &url_path, identity, create_file).await;
         let compressed = match compressed {
             Err(CampaignError::Download(source)) => return Err(CampaignError::File { path: directory, source }),
             result => result?.into_std().await,
         };
-        spawn_blocking(move || extract_build(compressed, id, &path).map(|()| path)).await?
+        spawn_blocking(move || extract_build(compressed, id, form, &path)).await?
     }
 
     /// Creates or resumes a campaign, whose build must be uploaded.

@@ -1,6 +1,7 @@
 //! A worker's access to a farm over HTTP.
 
 use crate::FarmClient;
+use crate::build_archive::BuildForm;
 use crate::build_cache::BuildCache;
 use relaysim_campaign::protocol::{Coordinator, ExchangeRequest, ExchangeResponse, FailureOrigin};
 use relaysim_campaign::{CampaignError, CampaignSpec, EncodedTrial, ResultSetId, VerifiedBuild};
@@ -45,7 +46,11 @@ impl Coordinator for RemoteCoordinator {
     }
 
     async fn fetch_build(&self, build_id: BuildId) -> Result<Arc<VerifiedBuild>, CampaignError> {
-        self.build_cache.fetch_build(&self.client, build_id).await
+        self.build_cache.fetch_build(&self.client, build_id, BuildForm::Whole).await
+    }
+
+    async fn fetch_run_image(&self, build_id: BuildId) -> Result<Arc<VerifiedBuild>, CampaignError> {
+        self.build_cache.fetch_build(&self.client, build_id, BuildForm::RunImage).await
     }
 
     fn list_cached_builds(&self) -> BTreeSet<BuildId> {

@@ -118,6 +118,16 @@ fn resolve_address(
 pub struct LocationCache {
     call_sites: Cache<Vec<u64>, CallSites>,
     stacks: Cache<Vec<StackSamples>, Vec<Vec<SourceFrame>>>,
+    image_replacement: Option<ImageReplacement>,
+}
+
+#[derive(Clone)]
+struct ImageReplacement(Arc<dyn Fn() -> io::Result<()> + Send + Sync>);
+
+impl std::fmt::Debug for ImageReplacement {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("ImageReplacement")
+    }
 }
 
 type Cache<K, V> = Arc<Mutex<HashMap<K, V>>>;
@@ -175,6 +185,16 @@ fn move_to_user_location(roots: Option<&SourceRoots>, sites: CallSites, failure:
 }
 
 impl LocationCache {
+    /// For a file that can be a [run image](crate::write_run_image): `replace_image` makes it the whole build. It is
+    /// called before each use of the debug information.
+    pub fn with_image_replacement(self, replace_image: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> Self {
+        Self { image_replacement: Some(ImageReplacement(Arc::new(replace_image))), ..self }
+    }
+
+    fn replace_image(&self, has_addresses: bool) -> io::Result<()> {
+        self.image_replacement.as_ref().filter(|_| has_addresses).map_or(Ok(()), |replacement| replacement.0())
+    }
+
     /// Sets the fields that identify the cause of `failure`: its location in the user's code, its fingerprint and its
     /// digests.
     pub(crate) fn identify_failure(&self, build_path: &Path, test: &str, failure: &mut Failure) -> io::Result<()> {
@@ -191,6 +211,7 @@ impl LocationCache {
         failure.task_digest = compute_task_digest(roots.as_ref(), &table, test, entry_function.as_deref(), failure);
         let samples = failure.stack_samples.as_deref().unwrap_or_default();
         let stacks = get_or_compute(&self.stacks, samples.to_vec(), || {
+            self.replace_image(!samples.is_empty())?;
             resolve_samples(build_path, samples, failure.kind == FailureKind::Hang)
         })?;
         failure.site_digest = compute_site_digest(&table, test, &stacks, failure);
@@ -205,6 +226,7 @@ impl LocationCache {
 
     fn find_call_sites(&self, build_path: &Path, backtrace: &[u64]) -> io::Result<CallSites> {
         get_or_compute(&self.call_sites, backtrace.to_vec(), || {
+            self.replace_image(!backtrace.is_empty())?;
             let frames = resolve_backtrace(build_path, backtrace)?;
             let (roots, callees) =
                 (read_source_roots(build_path)?, frames.iter().take_while(|frame| !frame.is_user_code));

@@ -21,6 +21,7 @@ mod one_shard_comparison;
 mod process_tree;
 mod program_directory;
 mod render;
+mod run_image;
 mod run_timeout;
 mod seed_resolution;
 mod site_digest;
@@ -57,6 +58,7 @@ pub use render::{
     escape_control_characters, format_count, format_location, format_replay_command, format_shell_command,
     render_failure, render_log_line,
 };
+pub use run_image::write_run_image;
 pub use run_timeout::RunTimeout;
 pub use seed_resolution::{EarlierExecution, SeedExecution, check_hang_prefix, merge_mismatch, needs_replay};
 pub use snapshot::{DEFAULT_SNAPSHOT_MEMORY_BYTES, ResumedRun, SnapshotClient, SnapshotServer, SnapshotSet};

@@ -17,6 +17,7 @@ use relaysim_runner::{
 };
 use relaysim_scheduler::{NextExecution, Requirement, Resolution, Task, TaskResult, resolve_seed};
 use std::collections::BTreeMap;
+use std::io;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
@@ -219,7 +220,7 @@ impl<C: Coordinator> Attempt<C> {
         let fetch = async { Ok(self.context.coordinator.fetch_trial(&options.spec_digest, index).await?) };
         let trial = self.run_until_cancelled(fetch).await?.decode_trial()?;
         let mut request = trial.create_request(&spec.to_run_spec(index), options.hang_timeout);
-        let (run_spec, (build, permit)) = (request.spec.clone(), self.acquire_resources().await?);
+        let (run_spec, (build, permit)) = (request.spec.clone(), self.acquire_run_image().await?);
         let start_time = Instant::now();
         let execute = self.with_executable(&build, move |executable, cancellation| {
             executable.check_guard_layers()?;
@@ -270,7 +271,7 @@ impl<C: Coordinator> Attempt<C> {
     async fn wait_for_build(&self) -> Result<&CampaignSpec, Interruption> {
         let mut fetch = pin!(async {
             let spec = self.result_set.spec.get_or_try_init(|| self.fetch_spec()).await?;
-            self.fetch_build().await?;
+            self.fetch_run_image().await?;
             Ok(spec)
         });
         let send_event = |event| _ = self.context.build_event_sender.send((self.task.id, event));
@@ -298,20 +299,31 @@ impl<C: Coordinator> Attempt<C> {
         Ok(spec)
     }
 
-    async fn fetch_build(&self) -> Result<Arc<VerifiedBuild>, CampaignError> {
-        self.context.coordinator.fetch_build(self.task.lease.options.build_id).await
+    /// Returns a file that suffices for runs. A runner command, such as valgrind, can need its symbols.
+    async fn fetch_run_image(&self) -> Result<Arc<VerifiedBuild>, CampaignError> {
+        let (coordinator, build_id) = (&self.context.coordinator, self.task.lease.options.build_id);
+        match self.context.options.runner {
+            Some(_) => coordinator.fetch_build(build_id).await,
+            None => coordinator.fetch_run_image(build_id).await,
+        }
     }
 
+    /// Returns the whole build, and the cores of one run.
     async fn acquire_resources(&self) -> Result<(Arc<VerifiedBuild>, SemaphorePermit<'_>), Interruption> {
+        let fetch = async { Ok(self.context.coordinator.fetch_build(self.task.lease.options.build_id).await?) };
+        Ok((self.run_until_cancelled(fetch).await?, self.acquire_cores().await?))
+    }
+
+    /// Returns the run image, and the cores of one run unless its chain has them.
+    async fn acquire_run_image(&self) -> Result<(Arc<VerifiedBuild>, Option<SemaphorePermit<'_>>), Interruption> {
+        let build = self.run_until_cancelled(async { Ok(self.fetch_run_image().await?) }).await?;
+        Ok((build, if self.chain.is_none() { Some(self.acquire_cores().await?) } else { None }))
+    }
+
+    async fn acquire_cores(&self) -> Result<SemaphorePermit<'_>, Interruption> {
         let core_count = self.task.lease.options.shard_count.min(self.context.options.job_count.get() as u32);
-        self.run_until_cancelled(async move {
-            let build = self.fetch_build().await?;
-            Ok((
-                build,
-                self.context.execution_permits.acquire_many(core_count).await.expect("the semaphore is never closed"),
-            ))
-        })
-        .await
+        let permit = self.context.execution_permits.acquire_many(core_count);
+        self.run_until_cancelled(async { Ok(permit.await.expect("the semaphore is never closed")) }).await
     }
 
     /// Executes the seed once, as the successor of `repeated`, and compares its trace with those of known hangs.
@@ -335,13 +347,10 @@ impl<C: Coordinator> Attempt<C> {
             && spec.shard_count.is_one()
             && !self.context.coordinator.saves_passes();
         let is_replay = !spec.is_original_input(self.task.id.seed, &request.spec);
-        let (build, permit) = match self.chain {
-            Some(_) => (self.run_until_cancelled(async { Ok(self.fetch_build().await?) }).await?, None),
-            None => self.acquire_resources().await.map(|(build, permit)| (build, Some(permit)))?,
-        };
+        let (build, permit) = self.acquire_run_image().await?;
         let result = match self.execute_seed(&request, &build).await {
             // The build was damaged after the fetch. Failing all attempts that hold it would quarantine the worker.
-            Err(Interruption::Campaign(_)) => self.execute_seed(&request, &*self.fetch_build().await?).await?,
+            Err(Interruption::Campaign(_)) => self.execute_seed(&request, &*self.fetch_run_image().await?).await?,
             result => result?,
         };
         drop(permit);
@@ -527,11 +536,21 @@ impl<C: Coordinator> Attempt<C> {
         let is_forked = self.task.get_executions().is_empty()
             && !lease.is_duplicate
             && lease.mean_run_time.is_some_and(|time| time < MAX_FORKED_RUN_TIME);
+        let mut locations = self.result_set.locations.clone();
+        if build.accepts_image().await {
+            let (context, runtime, build_id) = (self.context.clone(), tokio::runtime::Handle::current(), build.id());
+            locations = locations.with_image_replacement(move || {
+                // A task ends with the runtime, whose shutdown waits for this thread.
+                let (context, (sender, receiver)) = (context.clone(), std::sync::mpsc::channel());
+                runtime.spawn(async move { sender.send(context.coordinator.fetch_build(build_id).await.map(drop)) });
+                receiver.recv().map_err(io::Error::other)?.map_err(|error| io::Error::other(format_error(&error)))
+            });
+        }
         Ok(Executable::new(build.path())
             .with_fork_servers(is_forked.then(|| self.context.lock_fork_servers().entry(key).or_default().clone()))
             .with_runner(self.context.options.runner.clone())
             .with_run_timeout(self.run_timeout.clone())
-            .with_location_cache(self.result_set.locations.clone()))
+            .with_location_cache(locations))
     }
 
     /// Calls the blocking `operation`, and discards its result unless `build` is intact before and after it.

@@ -159,6 +159,7 @@ fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {
         .route("/api/specs/{id}", get(campaigns::read_spec))
         .route("/api/trials/{spec_digest}/{index}", get(campaigns::read_trial))
         .route("/api/builds/{id}", get(objects::download_build))
+        .route("/api/builds/{id}/image", get(objects::download_run_image))
         .route("/bundles/{*key}", get(objects::download_bundle))
         .route("/api/diagnoses/{id}", get(diagnosis::read_diagnosis))
         .route_layer(require_any(&[Permission::Read, Permission::Work, Permission::Submit]));

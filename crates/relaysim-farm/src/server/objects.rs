@@ -4,7 +4,7 @@ use super::commit_queue::CommitQueue;
 use super::ledger_pool::LedgerPool;
 use super::{ServerState, State, require_input};
 use crate::api::{BuildStatus, FAILURE_ORIGIN_HEADER};
-use crate::build_archive::{MAX_COMPRESSED_BUILD_BYTES, verify_compressed_build};
+use crate::build_archive::{BuildForm, MAX_COMPRESSED_BUILD_BYTES, compress_run_image, verify_compressed_build};
 use crate::client::compute_upload_time;
 use crate::server::HttpError;
 use axum::Json;
@@ -32,7 +32,7 @@ const MAX_FAILURES_PER_COMMIT: usize = 1024;
 const MIN_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Concurrent downloads of a build share one read of the store and one copy in memory.
-pub(super) type BuildCache = moka::future::Cache<BuildId, Bytes>;
+pub(super) type BuildCache = moka::future::Cache<(BuildId, BuildForm), Bytes>;
 
 /// Must be called within a tokio runtime.
 pub(super) fn create_build_cache(idle_timeout: Duration) -> BuildCache {
@@ -123,8 +123,29 @@ async fn is_build_stored(state: &ServerState, id: BuildId) -> Result<bool, Campa
 }
 
 pub(super) async fn download_build(state: State, Path(id): Path<BuildId>) -> Result<Bytes, Response> {
+    load_cached_build(state, id, BuildForm::Whole).await
+}
+
+pub(super) async fn download_run_image(state: State, Path(id): Path<BuildId>) -> Result<Bytes, Response> {
+    load_cached_build(state, id, BuildForm::RunImage).await
+}
+
+async fn load_cached_build(state: State, id: BuildId, form: BuildForm) -> Result<Bytes, Response> {
     // The load continues after the client's timeout, so that a retry finds its result.
-    let load = tokio::spawn(async move { state.build_cache.try_get_with(id, load_build(&state, id)).await });
+    let load = tokio::spawn(async move {
+        let load_form = async {
+            let build = load_build(&state, id).await?;
+            if form == BuildForm::Whole {
+                return Ok(build);
+            }
+            let image =
+                check_cancellation(spawn_blocking(move || compress_run_image(&build, id)).await.map_err(Into::into))??;
+            image
+                .map(Bytes::from)
+                .map_err(|error| CampaignError::Unavailable(format!("cannot compress build {id}: {error}")))
+        };
+        state.build_cache.try_get_with((id, form), load_form).await
+    });
     load.await.expect("loading a build does not panic").map_err(|error| HttpError::from(error).into_response())
 }
 
@@ -195,7 +216,7 @@ mod tests {
     #[tokio::test]
     async fn idle_build_is_freed_without_another_download() {
         let (cache, bytes) = (create_build_cache(Duration::from_millis(50)), Bytes::from(vec![0; 100]));
-        cache.insert(BuildId([0; 32]), bytes.clone()).await;
+        cache.insert((BuildId([0; 32]), BuildForm::Whole), bytes.clone()).await;
         let wait_until_freed = async {
             while !bytes.is_unique() {
                 tokio::time::sleep(Duration::from_millis(10)).await;

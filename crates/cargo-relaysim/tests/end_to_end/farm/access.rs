@@ -14,7 +14,7 @@ fn every_endpoint_requires_its_right() {
     farm.variables = names.into_iter().zip(tokens.map(String::from)).collect();
     let _coordinator = farm.start_server(0, &["coordinator"]);
     for (permitted_tokens, request_lines) in [
-        ("read work submit", "GET /health,GET /api/specs/1,GET /api/builds/1,GET /bundles/a"),
+        ("read work submit", "GET /health,GET /api/specs/1,GET /api/builds/1,GET /api/builds/1/image,GET /bundles/a"),
         ("read submit", "GET /,GET /campaigns/1,GET /failures/a,GET /workers,GET /metrics"),
         ("read submit", "GET /campaigns/1/failures,GET /api/history/1"),
         ("read submit", "GET /api/campaigns,GET /api/campaigns/1,GET /api/campaigns/1/verdicts,GET /api/workers"),
