@@ -13,7 +13,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::{Command, Stdio};
 use std::thread;
 
-const STACK_CONTEXTS: [&str; 7] = ["set_up", "task", "print", "log", "glibc", "panic", "blocking"];
+pub const STACK_CONTEXTS: [&str; 7] = ["set_up", "task", "print", "log", "glibc", "panic", "blocking"];
 
 pub fn create_maps_request() -> RunRequest {
     create_request("scenarios::determinism::maps_and_logging")

@@ -4,6 +4,7 @@ mod edge_guards;
 mod environments;
 mod escapes;
 mod fixture;
+mod fork_server;
 mod invalid_input;
 mod logging;
 mod memory;

@@ -2,6 +2,7 @@
 
 use super::fixture::{Farm, Process, REFERENCE, REFERENCE_OPTIONS, TOKEN, assert_reference_verdicts, wait_until};
 use crate::fixture::run_command;
+use rustix::process::Signal;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::process::Command;
@@ -92,6 +93,41 @@ fn full_cache_evicts_unused_builds() {
         farm.run_campaign(&["--seeds=7"]).assert_passed(1);
     }
     assert!(!worker.read_output()[1].contains("failed"));
+}
+
+/// Another worker runs the canary, whose location needs the debug information.
+#[test]
+fn worker_downloads_the_debug_information_only_for_a_failure_that_needs_it() {
+    let farm = Farm::new(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let build = fs::read(&REFERENCE.0).unwrap();
+    for (mode, expected_code) in [("pass", 0), ("fail", 1), ("hang", 1)] {
+        let parameter = format!("--parameter=mode={mode}");
+        let options = ["--seeds=7", &parameter, "--parameter=step_count=2", "--hang-timeout=100ms", "--verify=0%"];
+        let client = farm.start_campaign(&options);
+        let runner = farm.create_runner("canary", "[ $seed = 0 ] || sleep 600");
+        let canary_worker = Process::spawn(&mut farm.create_command(&["farm", "worker", "--jobs=4", &runner]));
+        client.wait_for_text("Running");
+        wait_until(|| !farm.list_campaigns()[0]["canary_bundle_key"].is_null());
+        canary_worker.send_signal(Signal::TERM);
+        canary_worker.wait_for_exit().assert_exit_code(0);
+
+        let cache_directory = farm.get_path(mode);
+        fs::create_dir(&cache_directory).unwrap();
+        let worker = Process::spawn(farm.create_command(&["farm", "worker"]).env("TMPDIR", &cache_directory));
+        let verdict = client.wait_for_exit().assert_exit_code(expected_code).parse_verdicts().remove(0);
+        let local_options = ["run", "--message-format=json", "--executable", REFERENCE.0.to_str().unwrap()];
+        let expected = farm.run_relaysim(&[&local_options[..], &options].concat()).parse_verdicts().remove(0);
+        assert_eq!(
+            ["trace_hash", "cause_id"].map(|key| &verdict[key]),
+            ["trace_hash", "cause_id"].map(|key| &expected[key])
+        );
+        let cache_path = fs::read_dir(cache_directory).unwrap().next().unwrap().unwrap().path();
+        let cached_build = fs::read(cache_path.join("builds").join(verdict["build_id"].as_str().unwrap())).unwrap();
+        assert_eq!(cached_build == build, mode == "hang", "{mode}");
+        worker.send_signal(Signal::TERM);
+        worker.wait_for_exit();
+    }
 }
 
 #[test]
