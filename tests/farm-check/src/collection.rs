@@ -54,6 +54,7 @@ pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<
     let reference = sources.reference_path.as_ref().map_or(Ok(Vec::new()), |path| read_reference(path, &campaigns))?;
     let nondeterministic_test = sources.nondeterministic_test.clone();
     let mut evidence = Evidence { history, reference, nondeterministic_test, campaigns, ..Evidence::default() };
+    evidence.trial_lists = farm.read_trial_lists(&evidence.history).await?;
     evidence.faulty_workers.clone_from(&sources.faulty_workers);
     for path in &sources.client_output_paths {
         evidence.client_outputs.insert(path.clone(), read_json_lines(path)?);
@@ -143,6 +144,26 @@ impl FarmReader<'_> {
             Ok(Campaign { id, result_set_id, spec, seeds, status, verdicts, is_removed })
         };
         stream::iter(submissions).map(read_campaign).buffered(CONCURRENT_DOWNLOAD_COUNT).try_collect().await
+    }
+
+    async fn read_trial_lists(&self, history: &History) -> Result<Vec<Campaign>> {
+        let is_pruned = history.calls.iter().any(|call| call.request.target == "/api/prune");
+        let submissions = history.list_trial_submissions().map(|(request, response)| (&request.body, &response.body));
+        let mut lists = Vec::new();
+        for (request, receipt) in submissions.unique_by(|(_, receipt)| &receipt["submission"]["id"]) {
+            let [id, result_set_id] =
+                ["id", "campaign_id"].map(|field| i64::deserialize(&receipt["submission"][field]));
+            let (id, result_set_id) = (id?, result_set_id?);
+            let status = match self.read_body(&format!("/api/campaigns/{id}")).await {
+                Err(_) if is_pruned => continue,
+                result => serde_json::from_slice(&result?)?,
+            };
+            let trial_count = request["trials"].as_array().map_or(0, Vec::len) as u64;
+            let seeds = 0..=trial_count.checked_sub(1).context("an acknowledged list has no trial")?;
+            let (spec, verdicts) = (request["spec"].clone(), self.read_verdicts(id).await?);
+            lists.push(Campaign { id, result_set_id, spec, seeds, status, verdicts, is_removed: false });
+        }
+        Ok(lists)
     }
 
     /// Each page is decoded while the coordinator prepares the next.

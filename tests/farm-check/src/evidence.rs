@@ -76,6 +76,8 @@ pub struct Evidence {
     pub exit_codes: BTreeMap<PathBuf, i32>,
     /// The acknowledged submissions.
     pub campaigns: Vec<Campaign>,
+    /// The acknowledged lists of trials that the farm still has. Their seeds are indexes.
+    pub trial_lists: Vec<Campaign>,
     /// The digest of each downloaded and decompressed build, by build ID.
     pub build_digests: BTreeMap<String, Result<String, String>>,
     /// The digest of each downloaded bundle, by key.

@@ -44,6 +44,11 @@ pub struct LeaseOptions {
 }
 
 impl LeaseOptions {
+    /// Returns whether the seeds are the indexes of a list of trials.
+    pub(crate) fn has_trials(&self) -> bool {
+        self.verification_rate.is_none()
+    }
+
     /// Returns whether `seed` must run twice even if it passes.
     pub(crate) fn is_sampled(&self, seed: u64) -> bool {
         let rank = xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes()) % 1_000_000;

@@ -10,6 +10,8 @@ use std::collections::HashMap;
 use std::io::{BufRead, BufReader};
 use std::path::Path;
 
+const ENTRIES_PER_CHUNK: usize = 4096;
+
 /// A request, recorded before any coordinator received it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Request<Body = Value> {
@@ -150,18 +152,41 @@ impl<RequestBody, ResponseBody: DeserializeOwned> Call<RequestBody, ResponseBody
 impl History {
     /// Reads the file at `path`. The proxy can still be writing, so an unterminated last line is ignored.
     pub fn read_file(path: &Path) -> Result<Self> {
-        let mut history = Self::default();
-        visit_json_lines(path, |entry| history.add_entry(entry))?;
+        let (mut history, mut entries) = (Self::default(), Vec::new());
+        visit_json_lines(path, |entry| {
+            entries.push(entry);
+            if entries.len() < ENTRIES_PER_CHUNK { Ok(()) } else { history.add_entries(std::mem::take(&mut entries)) }
+        })?;
+        history.add_entries(entries).with_context(|| path.display().to_string())?;
         Ok(history)
+    }
+
+    /// Decodes the workers' requests, which have nearly all the verdicts, on several threads.
+    fn add_entries(&mut self, entries: Vec<Entry>) -> Result<()> {
+        let part_length = entries.len().div_ceil(std::thread::available_parallelism()?.get().min(8)).max(1);
+        let bodies: Vec<_> = std::thread::scope(|scope| {
+            let parts = entries.chunks(part_length);
+            let threads =
+                Vec::from_iter(parts.map(|part| scope.spawn(|| Vec::from_iter(part.iter().map(parse_exchange)))));
+            threads.into_iter().flat_map(|thread| thread.join().expect("decoding does not panic")).collect()
+        });
+        entries.into_iter().zip(bodies).try_for_each(|(entry, body)| {
+            let (Entry::Request(Request { index, .. }) | Entry::Response(Response { index, .. })) = entry;
+            body.and_then(|body| self.add_parsed_entry(entry, body)).with_context(|| format!("invalid entry {index}"))
+        })
     }
 
     /// Adds the next entry. An error means that its body does not have the expected fields.
     pub fn add_entry(&mut self, entry: Entry) -> Result<()> {
+        let exchange = parse_exchange(&entry)?;
+        self.add_parsed_entry(entry, exchange)
+    }
+
+    fn add_parsed_entry(&mut self, entry: Entry, exchange: Option<ExchangeRequest>) -> Result<()> {
         match entry {
             Entry::Request(request) => {
                 let (index, body) = (request.index, request.body.get());
-                let location = if request.target == "/api/exchange" {
-                    let body = serde_json::from_str(body)?;
+                let location = if let Some(body) = exchange {
                     (CallKind::Exchange, Call::push_request(&mut self.exchanges, request, body))
                 } else if request.method == "PUT" {
                     let body = (serde_json::from_str(body)?, Option::deserialize(&request.uploaded_failure)?);
@@ -200,6 +225,20 @@ impl History {
     /// Returns the acknowledged submissions.
     pub(crate) fn list_submissions(&self) -> impl Iterator<Item = (&Request, &Response)> {
         self.calls.iter().filter_map(|call| call.match_success("POST", "/api/campaigns"))
+    }
+
+    /// Returns the acknowledged submissions of lists of trials.
+    pub(crate) fn list_trial_submissions(&self) -> impl Iterator<Item = (&Request, &Response)> {
+        self.calls.iter().filter_map(|call| call.match_success("POST", "/api/trials"))
+    }
+}
+
+fn parse_exchange(entry: &Entry) -> Result<Option<ExchangeRequest>> {
+    match entry {
+        Entry::Request(request) if request.target == "/api/exchange" => {
+            Ok(serde_json::from_str(request.body.get()).map(Some)?)
+        }
+        _ => Ok(None),
     }
 }
 

@@ -173,6 +173,10 @@ fn select_seeds<T>(entries: &[T], seeds: RangeInclusive<u64>, get_seed: impl Fn(
 }
 
 impl<'a> ResultSet<'a> {
+    pub fn has_trials(&self) -> bool {
+        self.grants.first().is_some_and(|grant| grant.lease.options.has_trials())
+    }
+
     pub fn get_seed(&self, seed: u64) -> SeedHistory<'_> {
         let leased_seeds = select_seeds(&self.leased_seeds, seed..=seed, |entry| entry.0);
         SeedHistory { seed, leased_seeds, results: self.get_results(seed..=seed) }

@@ -43,6 +43,7 @@ pub fn compute_statistics(evidence: &Evidence) -> anyhow::Result<BTreeMap<&'stat
         ("results_provisional_hang", results().filter(is_first_hang).count()),
         ("results_rejected", count_results(Acceptance::Rejected)),
         ("results_unanswered", count_results(Acceptance::Unknown)),
+        ("trial_results", evidence.trial_lists.iter().map(|list| list.verdicts.len()).sum()),
         ("verdicts", verdicts().count()),
         ("verdicts_nondeterminism", verdicts().filter(|verdict| verdict.outcome.summary.is_nondeterminism()).count()),
         ("verdicts_hang", verdicts().filter(|verdict| verdict.outcome.summary.is_hang()).count()),

@@ -219,18 +219,26 @@ impl<C: Coordinator> Attempt<C> {
         let (options, index) = (&self.task.lease.options, self.task.id.seed);
         let fetch = async { Ok(self.context.coordinator.fetch_trial(&options.spec_digest, index).await?) };
         let trial = self.run_until_cancelled(fetch).await?.decode_trial()?;
-        let mut request = trial.create_request(&spec.to_run_spec(index), options.hang_timeout);
-        let (run_spec, (build, permit)) = (request.spec.clone(), self.acquire_run_image().await?);
+        let request = trial.create_request(&spec.to_run_spec(index), options.hang_timeout);
+        let (mut copy, (build, permit)) = (request.clone(), self.acquire_run_image().await?);
         let start_time = Instant::now();
-        let execute = self.with_executable(&build, move |executable, cancellation| {
-            executable.check_guard_layers()?;
-            execute_until(executable, &mut request, cancellation, |time| time > trial.cutoff)
-        });
-        let execution = execute.await??;
+        let execute = async {
+            let execute = self.with_executable(&build, move |executable, cancellation| {
+                executable.check_guard_layers()?;
+                execute_until(executable, &mut copy, cancellation, |time| time > trial.cutoff)
+            });
+            Ok(execute.await??.ok_or(relaysim_runner::AttemptError::Cancelled)?)
+        };
+        let execution = match self.context.coordinator.intercept_execution(&request, execute).await {
+            Err(Interruption::Execution(relaysim_runner::AttemptError::Cancelled))
+                if !self.cancellation.is_cancelled() =>
+            {
+                None
+            }
+            result => Some(result?),
+        };
         drop(permit);
-        if execution.is_none() && self.cancellation.is_cancelled() {
-            return Ok(None);
-        }
+        let run_spec = request.spec;
         let execution = execution.filter(|execution| !matches!(execution.summary.result, RunResult::UsageError(_)));
         let execution = execution.unwrap_or_else(|| create_empty_pass(start_time));
         let result =

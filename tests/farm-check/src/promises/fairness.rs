@@ -142,11 +142,13 @@ fn find_long_run_index(result_set: &ResultSet) -> Option<usize> {
     results.filter_map(|(result, _)| result.get_acceptance_index()).min()
 }
 
+fn get_widest_interval<'a>(end_indexes: &HashMap<u64, usize>, grant: &'a Grant) -> (&'a Grant<'a>, (usize, usize)) {
+    (grant, (grant.send_index, end_indexes.get(&grant.get_token()).copied().unwrap_or(usize::MAX)))
+}
+
 fn list_shares<'a>(index: &'a Index) -> Vec<Share<'a>> {
     let end_indexes = find_lease_ends(index);
-    let get_widest_interval = |grant: &'a Grant| {
-        (grant, (grant.send_index, end_indexes.get(&grant.get_token()).copied().unwrap_or(usize::MAX)))
-    };
+    let get_widest_interval = |grant| get_widest_interval(&end_indexes, grant);
     let create_share = |campaign: &'a Campaign| {
         let (result_set, (request, response)) =
             (index.get_result_set(campaign.result_set_id), index.get_submissions(campaign.id).first()?);
@@ -228,6 +230,11 @@ fn visit_choices(index: &Index, shares: &[Share], mut visit_choice: impl FnMut(C
     let is_stable = |share: &&Share| get_command(share).iter().all(|member| !index.is_resubmitted(member.campaign.id));
     let stable_shares = shares.iter().filter(is_stable).collect_vec();
     let grants = index.result_sets.values().flat_map(|result_set| &result_set.grants);
+    let end_indexes = find_lease_ends(index);
+    let trial_grants = grants.clone().filter(|grant| grant.lease.options.has_trials());
+    let trial_leases = Intervals::new(trial_grants.map(|grant| get_widest_interval(&end_indexes, grant)));
+    let first_list_index =
+        index.evidence.history.list_trial_submissions().next().map(|(request, _)| index.find_first_copy_index(request));
     for grant in grants.sorted_by_key(|grant| grant.get_token()).unique_by(|grant| grant.send_index) {
         let Some(chosen) = stable_shares.iter().find(|share| share.campaign.id == grant.lease.campaign_id) else {
             continue;
@@ -263,7 +270,12 @@ fn visit_choices(index: &Index, shares: &[Share], mut visit_choice: impl FnMut(C
                         index.timeline.count_unknown_cores(start_index.min(response_index), response_index);
                     members.iter().map(count_max_cores).sum::<u64>() + unknown_count
                 }));
-                if chosen_count < counts.iter().sum() {
+                // Each list of trials is a command too.
+                let unknown_count = first_list_index.map_or(0, |start_index| {
+                    index.timeline.count_unknown_cores(start_index.min(response_index), response_index)
+                });
+                let trial_count = trial_leases.count_open(response_index, send_index) + unknown_count;
+                if chosen_count < counts.iter().sum::<u64>() + trial_count {
                     continue;
                 }
             }

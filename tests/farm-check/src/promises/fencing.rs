@@ -7,7 +7,7 @@ use itertools::Itertools;
 const MAX_LEASES_PER_SEED: usize = 3;
 
 pub(super) fn check_receipts(index: &Index, violations: &mut Violations) {
-    let submissions = index.evidence.history.list_submissions();
+    let submissions = index.evidence.history.list_submissions().chain(index.evidence.history.list_trial_submissions());
     for (key, receipts) in
         submissions.map(|(request, response)| (&request.idempotency_key, &response.body)).into_group_map()
     {
@@ -16,6 +16,8 @@ pub(super) fn check_receipts(index: &Index, violations: &mut Violations) {
         });
     }
     let leases = index.result_sets.values().flat_map(|result_set| &result_set.grants).map(|grant| grant.lease);
+    // The farm starts some lists of trials itself, and a prune deletes them.
+    let leases = leases.filter(|lease| !lease.options.has_trials());
     for (id, result_set_id) in leases.map(|lease| (lease.campaign_id, lease.id.result_set_id)).unique() {
         let has_receipt = index.evidence.campaigns.iter().any(|campaign| {
             [(campaign.id, campaign.result_set_id), (-campaign.id, -campaign.id)].contains(&(id, result_set_id))
@@ -79,7 +81,7 @@ impl SeedChecker<'_> {
         self.check_promise(Promise::Fencing, seed, !is_repeated, || {
             format!("two results were accepted with token {}", lease_id.fencing_token)
         });
-        if result.get_verdict().is_some() {
+        if result.get_verdict().is_some() && !self.index.get_result_set(self.result_set_id).has_trials() {
             self.check_known_executions(history, result);
         }
     }

@@ -10,7 +10,8 @@ const RERUN_TIMEOUT_FACTOR: f64 = 6.0;
 /// at least that long.
 pub(super) fn get_hang_timeout_seconds(history: SeedHistory, result: &SeedResult) -> Option<f64> {
     let grant = history.list_own_grants(result).min_by_key(|grant| grant.get_executions(result.seed).len())?;
-    let is_first = grant.get_executions(result.seed).is_empty() && result.get_verdict().is_none();
+    let is_first = grant.get_executions(result.seed).is_empty()
+        && (result.get_verdict().is_none() || grant.lease.options.has_trials());
     Some(grant.lease.options.hang_timeout.as_secs_f64() * if is_first { 1.0 } else { RERUN_TIMEOUT_FACTOR })
 }
 
@@ -21,6 +22,9 @@ impl SeedChecker<'_> {
         self.check_promise(Promise::Hang, result.seed, Some(actual) >= expected, || {
             format!("{} reported a hang after {actual} s, expected {expected:?} s", result.sender)
         });
+        if self.index.get_result_set(self.result_set_id).has_trials() {
+            return;
+        }
         let has_completed_execution = history.results.iter().any(|other| {
             // A rejected `nondeterminism` can stand for two hangs.
             let summary = other.get_outcome().map(|outcome| &outcome.summary);

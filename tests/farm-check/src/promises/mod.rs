@@ -12,6 +12,7 @@ mod mismatches;
 mod quarantine;
 mod reads;
 mod storage;
+mod trials;
 mod verdicts;
 
 use crate::index::{Index, ResultSet, SeedHistory};
@@ -70,6 +71,8 @@ pub enum Promise {
     WorkerName,
     /// A campaign reports a mismatch exactly if a worker sent an execution that differs from the verdict.
     Mismatch,
+    /// A list of trials shares no result set, is not listed, and runs no trial again to compare it.
+    Trial,
 }
 
 /// Evidence against a promise.
@@ -100,6 +103,12 @@ pub fn find_violations(evidence: &Evidence) -> anyhow::Result<Vec<Violation>> {
         let checker = SeedChecker::new(index, id, &mut violations);
         let mut checker = SeedChecker { reference: checker.find_reference(&reference), ..checker };
         result_set.list_seeds().for_each(|history| checker.check_seed(history));
+        if result_set.has_trials() {
+            trials::check_result_set(index, id, result_set, &mut violations);
+        }
+    }
+    for list in &evidence.trial_lists {
+        trials::check_list(index, list, &mut violations)?;
     }
     for campaign in &evidence.campaigns {
         executions::check_campaign(index, campaign, &reference, &mut violations);

@@ -52,7 +52,9 @@ pub(super) fn check_campaign(index: &Index, campaign: &Campaign, violations: &mu
         violations.check_promise(Promise::Provenance, has_source && campaign.seeds.contains(&verdict.seed), || {
             format!("campaign {id}: no worker sent {verdict:?} with a current lease of one of its seeds")
         });
-        let is_verified = !has_source || sources.any(|result| has_required_rerun(history, result, verdict));
+        let is_verified = !has_source
+            || result_set.has_trials()
+            || sources.any(|result| has_required_rerun(history, result, verdict));
         violations.check_promise(Promise::Verification, is_verified, || {
             format!("campaign {id}: no second execution confirms {verdict:?}")
         });

@@ -76,6 +76,7 @@ async fn serve_request(
             Value::Null
         }
         Request::ReadSpec(id) => json!(database.borrow().specs[&id]),
+        Request::ReadTrial(spec_digest, index) => json!(database.borrow().read_trial(&spec_digest, index)),
         Request::LoadBundle(key) => json!(database.borrow().bundles.get(&key)),
     };
     write_message(&mut stream, &response).await

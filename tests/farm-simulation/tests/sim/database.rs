@@ -1,21 +1,24 @@
 //! What survives every fault: the ledger, the store, and the history for the checker.
 
 use crate::program::HANG_TIMEOUT;
-use crate::scenario::Submission;
+use crate::scenario::{Submission, TrialList};
 use crate::worker::DOWNLOAD_TIME;
-use relaysim_campaign::CampaignSpec;
 use relaysim_campaign::protocol::ReportedFailure;
+use relaysim_campaign::{CampaignSpec, EncodedTrial, TrialRequest};
 use relaysim_farm_check::{Entry, Request, Response};
+use relaysim_runner::Trial;
 use relaysim_scheduler::*;
 use serde::Serialize;
 use serde_json::value::to_raw_value;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
-use std::time::UNIX_EPOCH;
+use std::num::NonZeroU32;
+use std::time::{Duration, UNIX_EPOCH};
 
 pub struct Database {
     pub ledger: MemoryLedger,
     pub specs: BTreeMap<ResultSetId, CampaignSpec>,
+    trials: BTreeMap<ResultSetId, Vec<EncodedTrial>>,
     pub bundles: BTreeMap<String, Vec<u8>>,
     pub history: Vec<Entry>,
     /// The error of the ledger's clock.
@@ -29,8 +32,8 @@ fn get_time_ms() -> u64 {
 
 impl Database {
     pub fn new(policy: LeasePolicy, has_planted_bug: bool) -> Self {
-        let (specs, bundles, history, clock_offset_ms) = Default::default();
-        Self { ledger: MemoryLedger::new(policy, 0), specs, bundles, history, clock_offset_ms, has_planted_bug }
+        let (specs, trials, bundles, history, clock_offset_ms) = Default::default();
+        Self { ledger: MemoryLedger::new(policy, 0), specs, trials, bundles, history, clock_offset_ms, has_planted_bug }
     }
 
     fn get_ledger_time_ms(&self) -> i64 {
@@ -112,6 +115,45 @@ impl Database {
             }
         }
         self.record_response(index, &json!({ "submission": { "id": id, "campaign_id": result_set_id } }));
+    }
+
+    pub fn submit_trials(&mut self, &TrialList { id, program, ref seeds, .. }: &TrialList) {
+        let create_trial = |seed: &u64| {
+            let trial = json!({ "seed": seed, "cutoff": Duration::from_secs(1) });
+            serde_json::from_value::<Trial>(trial).expect("the other fields are optional")
+        };
+        let trials = Vec::from_iter(seeds.iter().map(create_trial));
+        let request = TrialRequest::new(program.create_spec(false), &trials, HANG_TIMEOUT, NonZeroU32::MIN);
+        let index = self.record_request("POST /api/trials", &request, Value::Null);
+        let (campaign, set_id) = (request.to_campaign_request().expect("it has trials"), ResultSetId(id.0));
+        let set_options = ResultSetOptions {
+            spec_digest: campaign.spec.compute_digest(),
+            build_id: campaign.spec.build_id,
+            download_time: DOWNLOAD_TIME,
+            verification_rate: None,
+            hang_timeout: HANG_TIMEOUT,
+            ..Default::default()
+        };
+        self.specs.insert(set_id, campaign.spec);
+        self.trials.insert(set_id, request.trials);
+        let options = CampaignOptions::new(id, campaign.seeds);
+        self.ledger.start_campaign(self.get_ledger_time_ms(), (set_id, set_options), (id, options));
+        self.record_response(index, &json!({ "submission": { "id": id, "campaign_id": set_id } }));
+    }
+
+    pub fn cancel_trials(&mut self, id: CampaignId) {
+        let index = self.record_request(&format!("POST /api/campaigns/{}/cancel", id.0), &(), Value::Null);
+        self.ledger.run_transaction(self.get_ledger_time_ms(), [], |scheduler| {
+            scheduler.stop_campaign(ResultSetId(id.0), id, CampaignState::Cancelled, None);
+        });
+        self.record_response(index, &());
+    }
+
+    /// A ledger deletes the trials of a list that has stopped.
+    pub fn read_trial(&self, spec_digest: &str, index: u64) -> Option<&EncodedTrial> {
+        let is_active =
+            |id| self.ledger.scheduler().get_result_set(id).is_some_and(|set| set.options().spec_digest == spec_digest);
+        self.trials.iter().find(|(id, _)| is_active(**id))?.1.get(index as usize)
     }
 
     pub fn exchange_leases(&mut self, requests: Vec<ExchangeRequest>) -> Vec<ExchangeResponse> {

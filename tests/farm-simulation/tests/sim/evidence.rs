@@ -2,10 +2,11 @@
 
 use crate::database::Database;
 use crate::program::{Disturbance, NONDETERMINISTIC_TEST};
-use crate::scenario::{Defect, Scenario, Submission};
-use anyhow::{Context, Result};
+use crate::scenario::{Defect, Scenario, Submission, TrialList};
+use anyhow::{Context, Result, ensure};
 use relaysim_farm_check::{Campaign, Evidence, Line, LineContent, Verdict, Violation};
-use relaysim_format::{Bundle, Outcome, RunRequest};
+use relaysim_format::{Bundle, Outcome, RunRequest, RunResult};
+use relaysim_scheduler::{CampaignId, ResultSetId};
 use serde_json::{from_value, json};
 
 pub fn collect_evidence(scenario: &Scenario, database: &mut Database) -> Result<Evidence> {
@@ -16,7 +17,7 @@ pub fn collect_evidence(scenario: &Scenario, database: &mut Database) -> Result<
         ..Evidence::default()
     };
     for submission in &scenario.submissions {
-        let campaign = read_campaign(database, submission)?;
+        let campaign = read_campaign(database, submission.result_set_id, submission.id)?;
         let request_index = database.record_request(&format!("GET /api/campaigns/{}", campaign.id), &(), json!(null));
         database.record_response(request_index, &campaign.status);
         let build_id = database.specs[&submission.result_set_id].build_id.to_string();
@@ -29,14 +30,32 @@ pub fn collect_evidence(scenario: &Scenario, database: &mut Database) -> Result<
         evidence.reference.extend(run_reference(submission, campaign.seeds.clone())?);
         evidence.campaigns.push(campaign);
     }
+    for TrialList { id, program, seeds, .. } in &scenario.trial_lists {
+        let list = read_campaign(database, ResultSetId(id.0), *id)?;
+        // The checker does not know the inputs of the trials.
+        for Verdict { seed: index, outcome, .. } in &list.verdicts {
+            let request = RunRequest::new(program.create_spec(false).to_run_spec(seeds[*index as usize]));
+            let expected = program.execute_seed(&request, Disturbance::default()).summary;
+            let is_disturbed = program.is_nondeterministic
+                || evidence.faulty_workers.iter().any(|name| outcome.worker.starts_with(name))
+                || outcome.summary.failure.as_ref().is_some_and(|failure| *failure.kind == *"hang");
+            let is_rejected = matches!(expected.result, RunResult::UsageError(_));
+            let is_expected = outcome.summary.trace_hash == expected.trace_hash.0;
+            ensure!(is_expected || is_disturbed || is_rejected, "a trial has the result of another input");
+        }
+        evidence.trial_lists.push(list);
+    }
     database.history.drain(..).try_for_each(|entry| evidence.history.add_entry(entry))?;
     Ok(evidence)
 }
 
-fn read_campaign(Database { ledger, specs, .. }: &Database, submission: &Submission) -> Result<Campaign> {
-    let (&Submission { id, result_set_id, .. }, seeds) =
-        (submission, submission.seeds.first()..=submission.seeds.last());
+fn read_campaign(
+    Database { ledger, specs, .. }: &Database,
+    result_set_id: ResultSetId,
+    id: CampaignId,
+) -> Result<Campaign> {
     let (campaign, status) = ledger.read_campaign(result_set_id, id).context("the ledger has lost a campaign")?;
+    let seeds = campaign.options.seeds.first()..=campaign.options.seeds.last();
     let verdicts =
         Vec::from_iter(ledger.list_verdicts(result_set_id).into_iter().filter(|verdict| seeds.contains(&verdict.seed)));
     let mismatches = ledger.mismatches.range((result_set_id, *seeds.start())..=(result_set_id, *seeds.end()));

@@ -54,6 +54,14 @@ async fn run_campaigns(scenario: Scenario, database: Rc<RefCell<Database>>) -> a
         sleep(submission.delay).await;
         database.borrow_mut().submit_campaign(submission);
     }
+    for list in &scenario.trial_lists {
+        sleep(list.delay).await;
+        database.borrow_mut().submit_trials(list);
+        if let Some(delay) = list.cancellation_delay {
+            sleep(delay).await;
+            database.borrow_mut().cancel_trials(list.id);
+        }
+    }
     wait_for_campaigns(&scenario, &database).await?;
     // The report of a paused worker can make a campaign active again.
     sleep(2 * scenario.lease_policy.lease_duration).await;

@@ -41,11 +41,25 @@ pub struct Submission {
 }
 
 #[derive(Debug)]
+pub struct TrialList {
+    /// The time since the previous submission.
+    pub delay: Duration,
+    /// Also that of its result set.
+    pub id: CampaignId,
+    pub program: Program,
+    /// The seed of each trial.
+    pub seeds: Vec<u64>,
+    pub cancellation_delay: Option<Duration>,
+}
+
+#[derive(Debug)]
 pub struct Scenario {
     pub lease_policy: LeasePolicy,
     pub has_clock_steps: bool,
     pub machines: Vec<Machine>,
     pub submissions: Vec<Submission>,
+    /// They follow the campaigns.
+    pub trial_lists: Vec<TrialList>,
 }
 
 impl Scenario {
@@ -100,9 +114,16 @@ impl Scenario {
                 });
             }
         }
+        let trial_lists = Vec::from_iter((0..random.i64(-2..=3)).map(|index| TrialList {
+            delay: Duration::from_millis(random.u64(..3000)),
+            id: CampaignId(submissions.len() as i64 + 3 + index),
+            program: submissions[random.usize(..submissions.len())].program,
+            seeds: Vec::from_iter((0..random.usize(1..40)).map(|_| random.u64(..100))),
+            cancellation_delay: random.bool().then(|| Duration::from_millis(random.u64(..5000))),
+        }));
         // The default of five attempts does not outlast hundreds of faults, and the checker accepts no abandoned seed.
         let (lease_duration, retry_delay) = (Duration::from_secs(random.u64(2..=5)), Duration::from_millis(10));
         let lease_policy = LeasePolicy { lease_duration, max_attempt_count: 40, retry_delay };
-        Self { lease_policy, has_clock_steps: random.u8(..4) == 0, machines, submissions }
+        Self { lease_policy, has_clock_steps: random.u8(..4) == 0, machines, submissions, trial_lists }
     }
 }

@@ -17,6 +17,7 @@ pub const PORT: u16 = 7400;
 pub enum Request {
     Exchange(ExchangeRequest),
     ReadSpec(ResultSetId),
+    ReadTrial(String, u64),
     SaveBundle(String, Vec<u8>, Option<FailureOrigin>),
     LoadBundle(String),
 }

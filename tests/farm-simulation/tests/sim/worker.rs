@@ -4,7 +4,7 @@ use crate::program::{Disturbance, HANG_TIMEOUT, Program};
 use crate::scenario::{Defect, Machine};
 use crate::transport::{Client, Request};
 use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse, FailureOrigin};
-use relaysim_campaign::{CampaignError, CampaignSpec, Coordinator, VerifiedBuild, Worker, WorkerOptions};
+use relaysim_campaign::{CampaignError, CampaignSpec, Coordinator, EncodedTrial, VerifiedBuild, Worker, WorkerOptions};
 use relaysim_format::protocol::CANARY_TEST_NAME;
 use relaysim_format::{BuildId, RunRequest};
 use relaysim_runner::Execution;
@@ -68,6 +68,11 @@ impl Coordinator for SimulatedCoordinator {
 
     async fn fetch_spec(&self, result_set_id: ResultSetId) -> Result<CampaignSpec, CampaignError> {
         Ok(self.client.send_request(&Request::ReadSpec(result_set_id)).await)
+    }
+
+    async fn fetch_trial(&self, spec_digest: &str, index: u64) -> Result<EncodedTrial, CampaignError> {
+        let trial: Option<_> = self.client.send_request(&Request::ReadTrial(spec_digest.into(), index)).await;
+        trial.ok_or_else(|| CampaignError::NotFound(format!("trial {index}")))
     }
 
     async fn fetch_build(&self, build_id: BuildId) -> Result<Arc<VerifiedBuild>, CampaignError> {

@@ -116,6 +116,17 @@ const CORRUPTIONS: &[Corruption] = &[
         let call = append_call(evidence, "POST /api/campaigns", (request.body, json!({ "submission": { "id": 0 } })));
         call.request.idempotency_key = request.idempotency_key;
     }),
+    (Trial, |evidence| {
+        let lease = list_leases(evidence).find(|lease| lease.options.verification_rate.is_none()).unwrap();
+        lease.executions.insert(lease.seeds.0[0].0, vec![create_execution(WORKER)]);
+    }),
+    (Trial, |evidence| evidence.trial_lists[0].result_set_id = evidence.campaigns[0].result_set_id),
+    (Durability, |evidence| evidence.trial_lists.iter_mut().for_each(|list| list.verdicts.clear())),
+    (Completeness, |evidence| evidence.trial_lists[0].status["state"] = "stopped".into()),
+    (Completeness, |evidence| {
+        let list = &mut evidence.trial_lists[0];
+        (list.status["state"], list.seeds) = ("finished".into(), 0..=100_000);
+    }),
     (Idempotency, |evidence| _ = evidence.campaigns.pop()),
     (Immutability, |evidence| evidence.campaigns[0].verdicts.swap(0, 1)),
     (Immutability, |evidence| {

@@ -141,6 +141,26 @@ impl<'a> RecordedFarm<'a> {
         self.start_fresh_campaign();
     }
 
+    /// Shrinks a failure of the first campaign, with a worker that is killed meanwhile.
+    fn run_trials(&mut self) {
+        let read_bundle_url = || {
+            let [stdout, _] = self.clients[0].0.read_output();
+            stdout
+                .lines()
+                .find_map(|line| Some(serde_json::from_str::<Value>(line).ok()?["bundle"].as_str()?.to_owned()))
+        };
+        wait_until(|| read_bundle_url().is_some());
+        let path = read_bundle_url().unwrap().split_once("/bundles/").unwrap().1.to_owned();
+        let url = format!("http://{}/bundles/{path}", self.farm.addresses[0]);
+        let shrink =
+            Process::spawn(&mut self.farm.create_command(&["shrink", &url, "--output=a.toml", &self.farm_option]));
+        wait_until(|| {
+            fs::read_to_string(self.farm.get_path("history.jsonl")).unwrap().contains("GET\",\"target\":\"/api/trials/")
+        });
+        self.workers[2].send_signal(Signal::KILL);
+        shrink.wait_for_exit().assert_exit_code(0);
+    }
+
     fn wait_for_coordinator_text(&self, expected: &str) {
         wait_until(|| self.coordinators.iter().any(|process| process.read_output()[1].contains(expected)));
     }
@@ -192,6 +212,7 @@ fn embedded_farm_passes_the_check_and_corrupted_evidence_fails_it() {
     let farm = Farm::new(1);
     let mut recorded_farm = RecordedFarm::new(&farm);
     recorded_farm.inject_process_faults();
+    recorded_farm.run_trials();
     corruptions::assert_corruptions_are_detected(&recorded_farm.assert_promises());
 }
 
