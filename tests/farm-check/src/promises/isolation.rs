@@ -51,14 +51,17 @@ pub(super) fn check_worker_names(index: &Index, violations: &mut Violations) {
     let exit_requests = exchanges.clone().map(|call| &call.request).filter(|request| request.body.is_exiting);
     let exit_indexes =
         exit_requests.map(|request| (request.body.worker.session_id, request.index)).into_grouping_map().min();
+    let mut requests = exchanges.clone().map(|call| &call.request).peekable();
     let exchanges = exchanges.filter_map(|call| Some((&call.request, call.response.as_ref()?)));
     let exchanges = exchanges.filter(|(_, response)| !response.body.is_name_taken);
-    // A request that arrives after a later one of its process is no heartbeat.
+    // A request that can have followed a later one of its process, answered or not, is no heartbeat.
     let mut sequences = HashMap::new();
-    let exchanges = exchanges.sorted_by_key(|(_, response)| response.index).filter(|(request, _)| {
-        let sequence = sequences.entry(request.body.worker.session_id).or_insert(0);
-        *sequence = request.body.sequence.max(*sequence);
-        *sequence == request.body.sequence
+    let exchanges = exchanges.sorted_by_key(|(_, response)| response.index).filter(|(request, response)| {
+        while let Some(sent) = requests.next_if(|sent| sent.index < response.index) {
+            let sequence = sequences.entry(sent.body.worker.session_id).or_insert(0);
+            *sequence = sent.body.sequence.max(*sequence);
+        }
+        sequences.get(&request.body.worker.session_id) == Some(&request.body.sequence)
     });
     let exchanges = exchanges.sorted_by_key(|(request, _)| request.index);
     for (worker, exchanges) in exchanges.into_group_map_by(|(request, _)| request.body.worker.name) {

@@ -12,10 +12,11 @@ type Uploads<'a> = HashMap<&'a str, Vec<(usize, Name)>>;
 pub(super) fn check_objects(index: &Index, violations: &mut Violations) {
     let evidence = index.evidence;
     // If the response to the upload of a failure is lost, the first lease that names its bundle acknowledges it.
-    let grants = index.result_sets.values().flat_map(|result_set| &result_set.grants);
-    let leased_keys = grants.flat_map(|grant| {
-        let executions = grant.lease.executions.values().flatten();
-        executions.filter_map(|execution| Some((execution.bundle_key?, grant.response_index)))
+    // The response to a repeated request can name executions that the first one lacked.
+    let responses = evidence.history.exchanges.iter().flat_map(|call| &call.response);
+    let leased_keys = responses.flat_map(|response| {
+        let executions = response.body.leases.iter().flat_map(|lease| lease.executions.values().flatten());
+        executions.filter_map(|execution| Some((execution.bundle_key?, response.index)))
     });
     let grant_indexes = leased_keys.into_grouping_map().min();
     let uploads = evidence.history.uploads.iter().filter_map(|Call { request, response }| {

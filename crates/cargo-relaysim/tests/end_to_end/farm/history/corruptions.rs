@@ -170,6 +170,7 @@ const CORRUPTIONS: &[Corruption] = &[
             .filter_map(|(_, execution)| execution.bundle_key.as_mut())
             .for_each(|key| *key = "provisional/1/1".into());
     }),
+    (SaveOrder, |evidence| append_unanswered_upload(evidence, false)),
     (Replay, |evidence| *evidence.build_digests.values_mut().next().unwrap() = Ok("0".into())),
     (Replay, |evidence| *evidence.bundle_digests.values_mut().next().unwrap() = Err("404".into())),
     (Replay, |evidence| *evidence.bundle_digests.values_mut().next_back().unwrap() = Ok("0".into())),
@@ -329,6 +330,13 @@ const VALID_EDITS: &[Corruption] = &[
     // A worker may send the outcome in its lease, unchanged or as the first execution of a mismatch.
     (Determinism, |evidence| append_rerun(evidence, |_| {})),
     (Determinism, |evidence| append_rerun(evidence, |verdict| set_mismatch(verdict, WORKER))),
+    (SaveOrder, |evidence| append_unanswered_upload(evidence, true)),
+    // A delayed request of a dead process is no heartbeat, even if the one after it had no answer.
+    (WorkerName, |evidence| {
+        append_exchange(evidence, WORKER).response = None;
+        append_exchange(evidence, WORKER).request.body.sequence -= 2;
+        append_exchange(evidence, WORKER).request.body.worker.session_id = 1;
+    }),
     // The first lease of a straggler stays current beside its duplicates.
     (Fencing, |evidence| append_concurrent_leases(evidence, 3, [create_error(), create_error()])),
     (Fencing, |evidence| append_concurrent_leases(evidence, 2, [create_error(), create_pass()])),

@@ -231,6 +231,21 @@ pub fn append_uploaded_failure(evidence: &mut Evidence) {
     evidence.history.uploads.push(call);
 }
 
+/// Appends an unanswered upload, a repeated request, and a result that names the upload's bundle. With `is_leased`, the
+/// second response to that request names the bundle too.
+pub fn append_unanswered_upload(evidence: &mut Evidence, is_leased: bool) {
+    let execution = Execution { bundle_key: Some("appended".into()), ..create_execution("other") };
+    let mut lease = append_lease(evidence, WORKER, NEW_SEED).clone();
+    let failure = UploadedFailure { lease_id: lease.id, seed: NEW_SEED, execution: execution.clone() };
+    let call = create_call(evidence, "PUT /bundles/appended", ((Name::default(), Some(failure)), Value::Null));
+    evidence.history.uploads.push(Call { response: None, ..call });
+    lease.executions.extend(is_leased.then(|| (NEW_SEED, vec![execution.clone()])));
+    let repeated = append_exchange(evidence, WORKER);
+    repeated.request.body.sequence -= 1;
+    repeated.response.as_mut().unwrap().body.leases.push(lease.clone());
+    append_result(evidence, WORKER, (lease.id, NEW_SEED), Content::Execution(execution));
+}
+
 /// Lets `worker` fail on ten seeds, each of which has failed on another worker first.
 pub fn append_retries(evidence: &mut Evidence, worker: &str) {
     for seed in NEW_SEED..NEW_SEED + 10 {
