@@ -42,7 +42,7 @@ fn resolve_addresses(build_path: &Path, addresses: &[u64]) -> io::Result<Vec<Vec
         return Ok(Vec::new());
     }
     let contents = ReadCache::new(File::open(build_path)?);
-    let sections = load_sections(&contents).map_err(io::Error::other)?;
+    let sections = load_sections(&contents)?;
     let dwarf = sections.borrow(|section| EndianSlice::new(section, LittleEndian));
     let Ok(context) = Context::from_dwarf(dwarf) else { return Ok(vec![Vec::new(); addresses.len()]) };
     let roots = read_source_roots(build_path)?;
@@ -68,10 +68,14 @@ fn resolve_samples(build_path: &Path, samples: &[StackSamples], is_hang: bool) -
     })))
 }
 
-fn load_sections(contents: &ReadCache<File>) -> object::Result<DwarfSections<Cow<'_, [u8]>>> {
-    let file = object::File::parse(contents)?;
+fn load_sections(contents: &ReadCache<File>) -> io::Result<DwarfSections<Cow<'_, [u8]>>> {
+    let file = object::File::parse(contents).map_err(io::Error::other)?;
+    if file.sections().next().is_some() && file.section_by_name(".text").is_none() {
+        return Err(io::Error::other("the file is a run image, which has no debug information"));
+    }
     DwarfSections::load(|id: SectionId| {
-        let data = file.section_by_name(id.name()).map(|section| section.compressed_data()).transpose()?;
+        let data = file.section_by_name(id.name()).map(|section| section.compressed_data()).transpose();
+        let data = data.map_err(io::Error::other)?;
         // Unlike a read error, an unknown compression has the same effect in every execution.
         Ok(data.and_then(|data| data.decompress().ok()).unwrap_or_default())
     })
