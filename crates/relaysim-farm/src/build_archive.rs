@@ -9,8 +9,6 @@ use std::path::Path;
 
 pub(crate) const MAX_COMPRESSED_BUILD_BYTES: usize = 1 << 30;
 const MAX_BUILD_BYTES: u64 = 4 << 30;
-/// Higher levels take six times as long, and save under 2% (journal/run-images.md).
-const IMAGE_COMPRESSION_LEVEL: i32 = 9;
 const SPARSE_CHUNK_BYTES: usize = 64 << 10;
 
 /// What a download has of a build.
@@ -47,7 +45,7 @@ pub(crate) fn verify_compressed_build(compressed: impl Read, expected: BuildId) 
 
 /// Returns the [`BuildForm::RunImage`] of the verified stream `compressed`.
 pub(crate) fn compress_run_image(compressed: &[u8], id: BuildId) -> io::Result<Vec<u8>> {
-    let mut encoder = zstd::Encoder::new(Vec::new(), IMAGE_COMPRESSION_LEVEL)?;
+    let mut encoder = zstd::Encoder::new(Vec::new(), zstd::DEFAULT_COMPRESSION_LEVEL)?;
     let mut output = HashingWriter(blake3::Hasher::new(), &mut encoder);
     relaysim_runner::write_run_image(zstd::Decoder::with_buffer(compressed)?, &mut output)?;
     let digest = output.0.finalize();

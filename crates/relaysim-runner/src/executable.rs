@@ -26,6 +26,8 @@ use std::time::{Duration, Instant};
 const VALGRIND_OPTIONS: &str =
     "--px-default=allregs-at-mem-access --px-file-backed=allregs-at-mem-access --vex-guest-chase=no";
 const READ_BUFFER_BYTES: usize = 64 << 10;
+/// For a run that usually writes only a short summary, because the buffer is cleared first.
+const SHORT_READ_BUFFER_BYTES: usize = 4 << 10;
 
 /// A command that wraps a run's process, such as `qemu-x86_64 -cpu Nehalem`. It is split into words as by a shell.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -371,7 +373,9 @@ impl Executable {
         };
         let mut child =
             SupervisedChild::new(group, &input, shard_count, cancellation, &self.run_timeout).map_err(convert_error)?;
-        let output = match read_frames(omitted_preamble.as_bytes().chain(&mut child), &mut on_frame) {
+        let capacity = if request.capture.omits_pass_excerpt { SHORT_READ_BUFFER_BYTES } else { READ_BUFFER_BYTES };
+        let reader = omitted_preamble.as_bytes().chain(BufReader::with_capacity(capacity, &mut child));
+        let output = match read_buffered_frames(reader, &mut on_frame) {
             result if child.has_timed_out() => {
                 let summary =
                     if let Ok(Ending::Summary(execution)) = &result { Some(&execution.summary) } else { None };
@@ -532,7 +536,10 @@ pub fn read_summary(output: impl io::Read, mut on_frame: impl FnMut(&Frame<'_>))
 }
 
 pub(crate) fn read_frames(output: impl io::Read, on_frame: &mut dyn FnMut(&Frame<'_>)) -> io::Result<Ending> {
-    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, output);
+    read_buffered_frames(BufReader::with_capacity(READ_BUFFER_BYTES, output), on_frame)
+}
+
+fn read_buffered_frames(mut reader: impl io::BufRead, on_frame: &mut dyn FnMut(&Frame<'_>)) -> io::Result<Ending> {
     protocol::read_preamble(&mut reader)?;
     let (mut buffer, mut log_tail, mut missing_layers) = (Vec::new(), LogTail::default(), Vec::new());
     let (mut shard_assignment, mut shard_profile) = (None, None);

@@ -223,6 +223,44 @@ impl Share<'_> {
     }
 }
 
+/// The cores of all lists of trials over time.
+struct TrialCores {
+    possible_leases: Intervals,
+    /// For each submitted list, the indexes between which it can have been active.
+    active_intervals: Vec<(usize, usize)>,
+}
+
+impl TrialCores {
+    fn new(index: &Index) -> Self {
+        let history = &index.evidence.history;
+        let last_pages = history.pages.iter().filter_map(|call| {
+            let response = call.response.as_ref().filter(|response| response.body.is_last)?;
+            Some((call.get_path().strip_suffix("/verdicts")?, response.index))
+        });
+        let cancellations = (history.calls.iter())
+            .filter_map(|call| Some((call.get_path().strip_suffix("/cancel")?, call.response.as_ref()?.index)));
+        let stop_indexes = last_pages.chain(cancellations).into_grouping_map().min();
+        let find_stop = |id: i64| stop_indexes.get(&*format!("/api/campaigns/{id}")).copied().unwrap_or(usize::MAX);
+        let (end_indexes, result_sets) = (find_lease_ends(index), index.result_sets.values());
+        let leases = result_sets.filter(|set| set.has_trials()).flat_map(|set| &set.grants).map(|grant| {
+            let (_, (start, end)) = get_widest_interval(&end_indexes, grant);
+            (grant, (start, end.min(find_stop(grant.lease.campaign_id))))
+        });
+        let active_intervals = history.list_trial_submissions().map(|(request, response)| {
+            (index.find_first_copy_index(request), find_stop(response.body["submission"]["id"].as_i64().unwrap_or(0)))
+        });
+        Self { possible_leases: Intervals::new(leases), active_intervals: active_intervals.collect() }
+    }
+
+    /// Returns an upper bound for the time of the exchange of `grant`.
+    fn count_max_cores(&self, index: &Index, &Grant { send_index, response_index, .. }: &Grant) -> u64 {
+        let lists = self.active_intervals.iter().filter(|(start, end)| *start < response_index && *end > send_index);
+        let start_index = lists.map(|(start, _)| *start).min();
+        self.possible_leases.count_open(response_index, send_index)
+            + start_index.map_or(0, |start_index| index.timeline.count_unknown_cores(start_index, response_index))
+    }
+}
+
 fn visit_choices(index: &Index, shares: &[Share], mut visit_choice: impl FnMut(Choice)) {
     let commands = shares.iter().into_group_map_by(|share| share.campaign.status["command_id"].as_i64());
     let get_command = |share: &Share| &commands[&share.campaign.status["command_id"].as_i64()];
@@ -230,11 +268,7 @@ fn visit_choices(index: &Index, shares: &[Share], mut visit_choice: impl FnMut(C
     let is_stable = |share: &&Share| get_command(share).iter().all(|member| !index.is_resubmitted(member.campaign.id));
     let stable_shares = shares.iter().filter(is_stable).collect_vec();
     let grants = index.result_sets.values().flat_map(|result_set| &result_set.grants);
-    let end_indexes = find_lease_ends(index);
-    let trial_grants = grants.clone().filter(|grant| grant.lease.options.has_trials());
-    let trial_leases = Intervals::new(trial_grants.map(|grant| get_widest_interval(&end_indexes, grant)));
-    let first_list_index =
-        index.evidence.history.list_trial_submissions().next().map(|(request, _)| index.find_first_copy_index(request));
+    let trial_cores = TrialCores::new(index);
     for grant in grants.sorted_by_key(|grant| grant.get_token()).unique_by(|grant| grant.send_index) {
         let Some(chosen) = stable_shares.iter().find(|share| share.campaign.id == grant.lease.campaign_id) else {
             continue;
@@ -271,10 +305,7 @@ fn visit_choices(index: &Index, shares: &[Share], mut visit_choice: impl FnMut(C
                     members.iter().map(count_max_cores).sum::<u64>() + unknown_count
                 }));
                 // Each list of trials is a command too.
-                let unknown_count = first_list_index.map_or(0, |start_index| {
-                    index.timeline.count_unknown_cores(start_index.min(response_index), response_index)
-                });
-                let trial_count = trial_leases.count_open(response_index, send_index) + unknown_count;
+                let trial_count = trial_cores.count_max_cores(index, grant);
                 if chosen_count < counts.iter().sum::<u64>() + trial_count {
                     continue;
                 }
