@@ -3,12 +3,12 @@
 use super::trials::FarmTrialExecutor;
 use relaysim_campaign::{CampaignError, DiagnosisHandler, DiagnosisId, DiagnosisUpdate, format_error};
 use relaysim_debug::{
-    CausalityOptions, DebugError, FailureCapture, Recommendation, ShrinkOptions, TraceSource, capture_failure,
-    explain_failure, measure_causality, shrink_failure,
+    CausalityOptions, DebugError, FailureCapture, Recommendation, ShrinkOptions, ShrinkResult, TraceSource,
+    capture_failure, explain_failure, measure_causality, recommend_schedule, shrink_failure,
 };
 use relaysim_farm::FarmClient;
 use relaysim_format::{Bundle, Capture};
-use relaysim_report::{DiagnosisState, Explanation, FailureRate, Findings, PacketCapture, TimeWindow, get_host_name};
+use relaysim_report::{DiagnosisState, Explanation, Findings, PacketCapture, TimeWindow, get_host_name};
 use relaysim_runner::{Executable, format_failure_key};
 use std::io;
 use std::num::NonZeroU32;
@@ -49,38 +49,52 @@ impl Job<'_> {
         if diagnosis.state == DiagnosisState::Complete {
             return Ok(());
         }
-        let key = diagnosis.findings.as_ref().map_or(&diagnosis.original_key, |findings| &findings.bundle_key);
-        let bytes = self.send_request(self.client.load_bundle(key))?;
-        let mut bundle = Bundle::decode(&bytes).map_err(|error| DebugError::Farm(format!("{key}: {error}")))?;
-        let mut findings = diagnosis.findings.clone().unwrap_or_else(|| Findings {
-            bundle_key: key.clone(),
-            schedule: bundle.summary.schedule.clone(),
-            ..Findings::default()
-        });
-        let mut notes = Vec::new();
-        if findings.failure_rate.is_none()
-            && let Some(result) = note_error(self.shrink_failure(&bundle), "The schedule is not shrunk", &mut notes)?
-        {
-            (bundle, findings) = result;
-            self.save_findings(&findings, None, false)?;
+        let original = self.load_bundle(&diagnosis.original_key)?;
+        let smallest = diagnosis.findings.map(|findings| self.load_bundle(&findings.bundle_key)).transpose()?;
+        let (smallest, mut notes) = (smallest.as_ref().unwrap_or(&original), Vec::new());
+        let result = note_error(self.shrink_failure(smallest), "The schedule is not shrunk", &mut notes)?;
+        if result.as_ref().is_some_and(|result| result.is_timed_out) {
+            let timeout = humantime::format_duration(SEARCH_TIMEOUT);
+            notes.push(format!("The search for a smaller schedule ended at its timeout of {timeout}"));
         }
-        let mut explanation = note_error(self.explain_failure(&bundle), "There is no explanation", &mut notes)?;
-        if let Some((explanation, capture)) = &mut explanation {
-            let causality = self.measure_causality(&bundle, explanation, capture);
-            explanation.causality = note_error(causality, "There is no decisive window", &mut notes)?;
-            let window = explanation.causality.as_ref().and_then(|causality| causality.decisive_window.as_ref());
-            findings.decisive_window =
-                window.map(|window| TimeWindow { start_ns: window.start_ns, end_ns: window.end_ns });
-            match note_error(self.save_capture(&bundle, explanation), "There is no capture", &mut notes)? {
-                Some(None) => notes.push("There is no capture: even its last part is too large".into()),
-                capture => findings.capture = capture.flatten(),
-            }
+        let bundle = result.as_ref().map_or(smallest, |result| &result.bundle);
+        let failure_rate = result.as_ref().map(|result| result.failure_rate);
+        let findings = Findings { failure_rate, notes, ..self.save_bundle(bundle)? };
+        let mut update = DiagnosisUpdate { findings, explanation: None, is_complete: false };
+        self.save_update(&update)?;
+        // The rates of larger schedules can need runs as long as the test, and the page does not wait for them.
+        let reliability = std::thread::scope(|scope| {
+            let original = &original;
+            let recommend = |result| scope.spawn(move || recommend_schedule(&self.executor, original, result));
+            let thread = result.as_ref().map(recommend);
+            self.analyze_failure(bundle, &mut update)?;
+            self.save_update(&update)?;
+            thread.map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).transpose()
+        })?;
+        if let Some(Recommendation::Larger(schedule, rate)) = reliability.and_then(|result| result.recommendation) {
+            update.findings.larger_schedule = Some((schedule, rate));
         }
-        findings.notes.extend(notes);
-        self.save_findings(&findings, explanation.map(|(explanation, _)| explanation), true)
+        self.save_update(&DiagnosisUpdate { is_complete: true, ..update })
     }
 
-    fn shrink_failure(&self, original: &Bundle) -> Result<(Bundle, Findings), DebugError> {
+    /// Adds the explanation, the decisive window and the capture of `bundle` to `update`.
+    fn analyze_failure(&self, bundle: &Bundle, update: &mut DiagnosisUpdate) -> Result<(), DebugError> {
+        let Findings { notes, decisive_window, capture, .. } = &mut update.findings;
+        let result = note_error(self.explain_failure(bundle), "There is no explanation", notes)?;
+        let Some((mut explanation, log_settings)) = result else { return Ok(()) };
+        let causality = self.measure_causality(bundle, &explanation, &log_settings);
+        explanation.causality = note_error(causality, "There is no decisive window", notes)?;
+        let window = explanation.causality.as_ref().and_then(|causality| causality.decisive_window.as_ref());
+        *decisive_window = window.map(|window| TimeWindow { start_ns: window.start_ns, end_ns: window.end_ns });
+        match note_error(self.save_capture(bundle, &explanation), "There is no capture", notes)? {
+            Some(None) => notes.push("There is no capture: even its last part is too large".into()),
+            result => *capture = result.flatten(),
+        }
+        update.explanation = Some(explanation);
+        Ok(())
+    }
+
+    fn shrink_failure(&self, original: &Bundle) -> Result<ShrinkResult, DebugError> {
         let options = ShrinkOptions {
             seeds_per_candidate: NonZeroU32::new(8).expect("8 is not 0"),
             weakens_faults: true,
@@ -90,28 +104,13 @@ impl Job<'_> {
         let save_progress = |bundle: &Bundle| {
             let mut time = last_report_time.lock().expect("no holder of the lock panics");
             if time.elapsed() >= PROGRESS_INTERVAL {
-                self.save_findings(&self.save_bundle(bundle)?, None, false)?;
+                let findings = self.save_bundle(bundle)?;
+                self.save_update(&DiagnosisUpdate { findings, explanation: None, is_complete: false })?;
                 *time = Instant::now();
             }
             Ok(())
         };
-        let result = shrink_failure(self.executable, &self.executor, original, options, &save_progress)?;
-        let convert_rate = |rate: relaysim_debug::FailureRate| FailureRate {
-            failure_count: rate.failure_count,
-            seed_count: rate.seed_count,
-        };
-        let mut findings = self.save_bundle(&result.bundle)?;
-        findings.failure_rate = Some(convert_rate(result.failure_rate));
-        if let Some(Recommendation::Larger(schedule, rate)) =
-            relaysim_debug::recommend_schedule(&self.executor, original, &result)?.recommendation
-        {
-            findings.larger_schedule = Some((schedule, convert_rate(rate)));
-        }
-        if result.is_timed_out {
-            let timeout = humantime::format_duration(SEARCH_TIMEOUT);
-            findings.notes.push(format!("The search for a smaller schedule ended at its timeout of {timeout}"));
-        }
-        Ok((result.bundle, findings))
+        shrink_failure(self.executable, &self.executor, original, options, &save_progress)
     }
 
     /// Also returns the log settings with which the run is unchanged.
@@ -163,14 +162,13 @@ impl Job<'_> {
         Ok(Findings { bundle_key, schedule: bundle.summary.schedule.clone(), ..Findings::default() })
     }
 
-    fn save_findings(
-        &self,
-        findings: &Findings,
-        explanation: Option<Explanation>,
-        is_complete: bool,
-    ) -> Result<(), DebugError> {
-        let update = DiagnosisUpdate { findings: findings.clone(), explanation, is_complete };
-        self.send_request(self.client.update_diagnosis(self.id, &update))
+    fn load_bundle(&self, key: &str) -> Result<Bundle, DebugError> {
+        let bytes = self.send_request(self.client.load_bundle(key))?;
+        Bundle::decode(&bytes).map_err(|error| DebugError::Farm(format!("{key} is damaged: {error}")))
+    }
+
+    fn save_update(&self, update: &DiagnosisUpdate) -> Result<(), DebugError> {
+        self.send_request(self.client.update_diagnosis(self.id, update))
     }
 
     /// Sends nothing after a cancellation, which interrupts the replays and so can have falsified their results.

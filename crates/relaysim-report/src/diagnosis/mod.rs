@@ -36,8 +36,27 @@ pub struct DiagnosisSubject {
 pub struct FailureRate {
     /// The number of seeds that failed with that cause.
     pub failure_count: u64,
-    /// The number of seeds that ran.
+    /// The number of seeds that ran. It is 0 if the timeout passed first.
     pub seed_count: u64,
+}
+
+impl FailureRate {
+    /// Returns whether the rate is at least half of `original_rate`, with a standard error to spare on each side.
+    pub fn is_reliable(self, original_rate: Self) -> bool {
+        2.0 * self.estimate_bounds()[0] >= original_rate.estimate_bounds()[1]
+    }
+
+    /// Returns Wilson's score interval for z = 1. Without seeds, it is 0 to 1.
+    fn estimate_bounds(self) -> [f64; 2] {
+        let (failure_count, fraction) = (self.failure_count as f64, self.to_fraction());
+        let radius = (failure_count * (1.0 - fraction) + 0.25).sqrt();
+        [-radius, radius].map(|offset| (failure_count + 0.5 + offset) / (self.seed_count as f64 + 1.0))
+    }
+
+    /// Returns the fraction of the seeds that failed, or 0 without seeds.
+    pub fn to_fraction(self) -> f64 {
+        self.failure_count as f64 / self.seed_count.max(1) as f64
+    }
 }
 
 /// A range of virtual time.
