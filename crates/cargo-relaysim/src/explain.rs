@@ -8,7 +8,9 @@ use crate::log_selection::LogSelection;
 use crate::output_file::check_output_path;
 use crate::recorded_run::{BundleArguments, RecordedRun, save_bundle};
 use clap::ValueEnum;
-use relaysim_debug::{CausalityOptions, DebugError, TraceSource, explain_failure, measure_causality};
+use relaysim_debug::{
+    CausalityOptions, DebugError, TraceSource, collect_window_entries, explain_failure, measure_causality,
+};
 use relaysim_format::Capture;
 use relaysim_report::{BranchPoint, Causality, Explanation, render_explanation_page};
 use relaysim_runner::{format_virtual_time, render_failure, write_durably};
@@ -117,9 +119,6 @@ fn run_branches(arguments: &Arguments, run: &RecordedRun, explanation: &Explanat
         branch_count: arguments.branch_count,
         max_window_ns: arguments.max_window_ns,
         needs_counterexample: arguments.branch_path.is_some(),
-        path_hosts: &explanation.hosts,
-        capture: arguments.log.to_capture(),
-        log_pattern: arguments.log.pattern.as_ref(),
     };
     let print_point = |&BranchPoint { time_ns, branch_count, failure_count, .. }: &BranchPoint| {
         print_diagnostic!(
@@ -129,8 +128,18 @@ fn run_branches(arguments: &Arguments, run: &RecordedRun, explanation: &Explanat
     };
     let executable = run.open_executable()?.with_shared_prefixes();
     let executor = arguments.executor.create_executor(&executable, run.bundle.build_id)?;
-    let (causality, counterexample) = measure_causality(&executable, &*executor, &run.bundle, &options, print_point)
-        .map_err(|error| arguments.log.convert_error(error))?;
+    let (mut causality, counterexample) =
+        measure_causality(&executable, &*executor, &run.bundle, &options, print_point)?;
+    let (source, log) = (TraceSource::Replay(executable.clone()), &arguments.log);
+    collect_window_entries(
+        &source,
+        &run.bundle,
+        &mut causality,
+        &explanation.hosts,
+        &log.to_capture(),
+        log.pattern.as_ref(),
+    )
+    .map_err(|error| arguments.log.convert_error(error))?;
     match (&arguments.branch_path, counterexample) {
         (Some(path), Some(bundle)) => {
             save_bundle(&bundle, executable.path(), path).map_err(CommandError::from_infrastructure)?

@@ -18,7 +18,7 @@ mod trace;
 mod trace_tail;
 mod trial_executor;
 
-pub use causality::{CausalityOptions, measure_causality};
+pub use causality::{CausalityOptions, collect_window_entries, measure_causality};
 pub use comparison::{BundleSaver, ComparedBuild, run_pairs};
 pub use debugger::{debug_run, find_failing_poll};
 pub use error::DebugError;

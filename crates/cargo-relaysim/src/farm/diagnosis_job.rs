@@ -4,7 +4,7 @@ use super::trials::FarmTrialExecutor;
 use relaysim_campaign::{CampaignError, DiagnosisHandler, DiagnosisId, DiagnosisUpdate, format_error};
 use relaysim_debug::{
     CausalityOptions, DebugError, FailureCapture, Recommendation, ShrinkOptions, ShrinkResult, TraceSource,
-    capture_failure, explain_failure, measure_causality, recommend_schedule, shrink_failure,
+    capture_failure, collect_window_entries, explain_failure, measure_causality, recommend_schedule, shrink_failure,
 };
 use relaysim_farm::FarmClient;
 use relaysim_format::{Bundle, Capture};
@@ -69,7 +69,7 @@ impl Job<'_> {
             let thread = result.as_ref().map(recommend);
             self.analyze_failure(bundle, &mut update)?;
             self.save_update(&update)?;
-            thread.map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))).transpose()
+            thread.map(join_thread).transpose()
         })?;
         if let Some(Recommendation::Larger(schedule, rate)) = reliability.and_then(|result| result.recommendation) {
             update.findings.larger_schedule = Some((schedule, rate));
@@ -80,9 +80,19 @@ impl Job<'_> {
     /// Adds the explanation, the decisive window and the capture of `bundle` to `update`.
     fn analyze_failure(&self, bundle: &Bundle, update: &mut DiagnosisUpdate) -> Result<(), DebugError> {
         let Findings { notes, decisive_window, capture, .. } = &mut update.findings;
-        let result = note_error(self.explain_failure(bundle), "There is no explanation", notes)?;
-        let Some((mut explanation, log_settings)) = result else { return Ok(()) };
-        let causality = self.measure_causality(bundle, &explanation, &log_settings);
+        // The branches run on other workers. This one has at most one replay at a time, because of its memory.
+        let (causality, explanation) = std::thread::scope(|scope| {
+            let thread = scope.spawn(|| self.explain_failure(bundle));
+            (self.measure_causality(bundle), join_thread(thread))
+        });
+        let Some((mut explanation, log_settings)) = note_error(explanation, "There is no explanation", notes)? else {
+            return Ok(());
+        };
+        let causality = causality.and_then(|mut causality| {
+            let source = TraceSource::Replay(self.executable.clone());
+            collect_window_entries(&source, bundle, &mut causality, &explanation.hosts, &log_settings, None)?;
+            Ok(causality)
+        });
         explanation.causality = note_error(causality, "There is no decisive window", notes)?;
         let window = explanation.causality.as_ref().and_then(|causality| causality.decisive_window.as_ref());
         *decisive_window = window.map(|window| TimeWindow { start_ns: window.start_ns, end_ns: window.end_ns });
@@ -129,20 +139,12 @@ impl Job<'_> {
         }
     }
 
-    fn measure_causality(
-        &self,
-        bundle: &Bundle,
-        explanation: &Explanation,
-        capture: &Capture,
-    ) -> Result<relaysim_report::Causality, DebugError> {
+    fn measure_causality(&self, bundle: &Bundle) -> Result<relaysim_report::Causality, DebugError> {
         let options = CausalityOptions {
             timeout: Some(SEARCH_TIMEOUT),
             branch_count: NonZeroU32::new(16).expect("16 is not 0"),
             max_window_ns: 5_000_000_000,
             needs_counterexample: false,
-            path_hosts: &explanation.hosts,
-            capture: capture.clone(),
-            log_pattern: None,
         };
         Ok(measure_causality(self.executable, &self.executor, bundle, &options, |_| {})?.0)
     }
@@ -177,6 +179,10 @@ impl Job<'_> {
         let result = result.ok_or_else(|| DebugError::Farm("the lease of the diagnosis has ended".into()))?;
         result.map_err(|error| DebugError::Farm(format_error(&error)))
     }
+}
+
+fn join_thread<T>(thread: std::thread::ScopedJoinHandle<'_, T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// Turns an error that another attempt would have too into one of `notes`, which starts with its `consequence`.

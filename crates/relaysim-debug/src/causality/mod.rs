@@ -3,12 +3,13 @@
 mod bisection;
 mod entries;
 
+pub use entries::collect_window_entries;
+
 use crate::cutoff::get_cutoff;
-use crate::{DebugError, LocalTrialExecutor, TraceSource, TrialExecutor, TrialList, TrialResult, TrialTarget};
+use crate::{DebugError, LocalTrialExecutor, TrialExecutor, TrialList, TrialResult, TrialTarget};
 use itertools::Itertools;
-use regex::Regex;
-use relaysim_format::{Branch, Bundle, Capture, FaultSchedule, HostId, Outcome, RunSummary};
-use relaysim_report::{BranchPoint, Causality, CauseKey};
+use relaysim_format::{Branch, Bundle, FaultSchedule, Outcome, RunSummary};
+use relaysim_report::{BranchPoint, Causality, CauseKey, DecisiveWindow};
 use relaysim_runner::{AttemptError, Cancellation, Executable, Trial, find_trial_hang_timeout, format_virtual_time};
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -24,7 +25,7 @@ const POINT_EVENT_COUNT: u64 = 160_000_000;
 const MIN_BRANCH_COUNT: u64 = 4;
 
 /// The settings of [`measure_causality`].
-pub struct CausalityOptions<'a> {
+pub struct CausalityOptions {
     /// The wall time after which the search ends with [`DebugError::BranchTimeout`].
     pub timeout: Option<Duration>,
     /// The largest number of branches from one time.
@@ -33,23 +34,19 @@ pub struct CausalityOptions<'a> {
     pub max_window_ns: u64,
     /// Whether to execute a branch without the failure to its end, and to return it.
     pub needs_counterexample: bool,
-    /// The hosts whose entries in the window are preferred.
-    pub path_hosts: &'a [HostId],
-    /// The log settings for the window.
-    pub capture: Capture,
-    /// Selects among the window's log lines.
-    pub log_pattern: Option<&'a Regex>,
 }
 
 /// Measures the probability of the failure of `bundle` over time, and passes each point to `on_progress`.
 /// The counterexample is a branch from the start of the decisive window, if possible one that passes.
+///
+/// The windows have no entries until [`collect_window_entries`], so a caller can explain the failure meanwhile.
 ///
 /// `executor` runs the branches, and its job count changes no result. The replays of `bundle` use `executable`.
 pub fn measure_causality(
     executable: &Executable,
     executor: &dyn TrialExecutor,
     bundle: &Bundle,
-    options: &CausalityOptions<'_>,
+    options: &CausalityOptions,
     on_progress: impl Fn(&BranchPoint) + Sync,
 ) -> Result<(Causality, Option<Bundle>), DebugError> {
     if bundle.divergent_summary.is_some() {
@@ -117,10 +114,9 @@ pub fn measure_causality(
         None => None,
     };
 
-    let source = TraceSource::Replay(executable.clone());
-    let collect_window = |window| entries::collect_window(&source, bundle, window, options);
-    let decisive_window = window.map(collect_window).transpose()?;
-    let last_window = last_window.map(collect_window).transpose()?;
+    let create_window =
+        |[start_ns, end_ns]: [u64; 2]| DecisiveWindow { start_ns, end_ns, entries: Vec::new(), omitted_entry_count: 0 };
+    let (decisive_window, last_window) = (window.map(create_window), last_window.map(create_window));
     let counterexample = match window {
         Some([start_ns, _]) if options.needs_counterexample => {
             runner.find_counterexample(executable, create_origin(&start_ns))?
