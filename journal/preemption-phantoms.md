@@ -85,6 +85,18 @@ Failing seeds among the same new ones, up to 200 failures or a time limit. 25 of
 | `overwritten_cache_slot` | 7 of 859 | 14 of 1,159 | 0.67x |
 | `stale_drain` | 4 of 886 | 8 of 1,195 | 0.67x |
 
+The three above 1.2x were chance. With other seeds, and the commit before these fixes:
+
+| Bug | Seeds | 7153d485 | Now | Seeds needed |
+| --- | --- | --- | --- | --- |
+| `dirty_read` | 3,000 | 43 | 53 | 0.81x |
+| `uncancelled_migration` | 3,000 | 262 | 233 | 1.12x |
+| `orphan_confirmation` | 12,000 | 184 | 193 | 0.95x |
+
+Without planted bugs, that commit passes 1,000 new seeds of each test of the tutorial, `relay-chain`, `tcp-relay`, `overlap-bugs`, both relay systems, `deployed-relay`, `stream-leases`, `process-state`,
+`control-plane`, `quic-relay`, `turn-relay` and the fixed `quinn-mtu-panic`. With the fixes, `tcp-relay`, `overlap-bugs` and `udp-system` passed 1,000 again, and `tcp-system` the 934 of its time limit. The bugs of the
+tutorial, `relay-chain` and `deployed-relay` were also compared before the fixes.
+
 ## Open work
 
 - A loop on a dependency's `Relaxed` load, an `Arc`'s count, `OnceLock::get`, `is_finished`, std's `try_send` or plain C code is still a `hang`, and so is a client's loop on an atomic. A note names the preemption.
