@@ -129,7 +129,7 @@ fn check_verdicts(output: CommandOutput) -> BTreeSet<String> {
         }
     }
     let verdict = verdicts.iter().find(|verdict| verdict["test"] == "hosts::calls_fail_on_request").unwrap();
-    assert_eq!(verdict["markers"]["signalfd failed with errno 38"], 2, "{verdict}");
+    assert_eq!(verdict["markers"]["ppoll failed with errno 38"], 2, "{verdict}");
     let messages = verdicts.iter().filter_map(|verdict| verdict["message"].as_str());
     let thread_orders = BTreeSet::from_iter(messages.filter(|message| message.starts_with("order")));
     assert_eq!(thread_orders.len(), SEED_COUNT, "{thread_orders:?}");

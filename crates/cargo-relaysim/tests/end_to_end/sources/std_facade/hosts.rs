@@ -203,7 +203,7 @@ fn idle_pool_and_killed_threads_end_in_a_deadlock(sim: &mut Sim) {
 #[relaysim::test]
 fn calls_fail_on_request(sim: &mut Sim) {
     sim.virtualize_std();
-    ["signalfd", "popen", "posix_spawn"].into_iter().for_each(|name| sim.fail_call(name, libc::ENOSYS));
+    ["ppoll", "popen", "posix_spawn"].into_iter().for_each(|name| sim.fail_call(name, libc::ENOSYS));
     sim.fail_call("socket", libc::EAFNOSUPPORT);
     sim.fail_call("getsockopt", libc::ENOPROTOOPT);
     sim.ignore_socket_option(libc::SOL_SOCKET, libc::SO_RCVLOWAT);
@@ -212,8 +212,8 @@ fn calls_fail_on_request(sim: &mut Sim) {
         let listener = TcpListener::bind("0.0.0.0:7000")?;
         let descriptor = std::os::fd::AsRawFd::as_raw_fd(&listener);
         unsafe {
-            assert_eq!(get_errno(libc::signalfd(-1, &std::mem::zeroed(), 0).into()), Some(libc::ENOSYS));
-            assert_eq!(get_errno(libc::syscall(libc::SYS_signalfd, -1, 0, 0)), Some(libc::ENOSYS));
+            assert_eq!(get_errno(libc::ppoll(0 as _, 0, 0 as _, 0 as _).into()), Some(libc::ENOSYS));
+            assert_eq!(get_errno(libc::syscall(libc::SYS_ppoll, 0, 0, 0, 0)), Some(libc::ENOSYS));
             assert_eq!(get_errno(libc::socket(libc::AF_PACKET, libc::SOCK_RAW, 0).into()), Some(libc::EAFNOSUPPORT));
             assert!(libc::popen(c"true".as_ptr(), c"r".as_ptr()).is_null());
             assert_eq!(libc::posix_spawn(&mut 0, c"true".as_ptr(), 0 as _, 0 as _, 0 as _, 0 as _), libc::ENOSYS);
