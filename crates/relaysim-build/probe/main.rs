@@ -10,6 +10,7 @@ mod programs;
 mod source_edits;
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
@@ -18,6 +19,7 @@ use std::{env, fs, io};
 /// `#[relaysim::test]` reads a variable whose name is this prefix and the test's path. Rustc lists such variables in the
 /// crate's dependency file, after it has expanded every macro and evaluated every `cfg`.
 const TEST_LINE_PREFIX: &str = "# env-dep:RELAYSIM_TEST:";
+const FLAGS_VARIABLE: &str = "RELAYSIM_INSTRUMENTATION_FLAGS";
 const REPORTED_VARIABLES: [&str; 5] = ["HOST", "TARGET", "CARGO_ENCODED_RUSTFLAGS", "RUSTC", "RUSTC_WRAPPER"];
 
 fn main() -> io::Result<ExitCode> {
@@ -62,18 +64,31 @@ fn wrap_rustc(mut arguments: Vec<OsString>) -> io::Result<ExitCode> {
     if let Some(result) = original_directory::compile_build_script(&arguments) {
         return result;
     }
-    add_instrumentation_flags(&mut arguments);
+    let instrumentation_flags = add_instrumentation_flags(&mut arguments);
     remap_mirror_paths(&mut arguments);
     let programs = programs::list_library_programs(&arguments);
-    if !programs.is_empty() {
-        return programs::compile_with_programs(&arguments, &programs);
-    }
     let mut command = create_command(&arguments);
     if arguments.contains(&"--test".into()) {
         programs::link_programs(&arguments, &mut command)?;
         linker::replace_linker(&arguments, &mut command)?;
     }
-    crypto::compile_crate(&arguments).unwrap_or_else(|| Err(command.exec()))
+    let exit_code = if !programs.is_empty() {
+        programs::compile_with_programs(&arguments, &programs)?
+    } else if let Some(result) = crypto::compile_crate(&arguments) {
+        result?
+    } else if instrumentation_flags.is_some() {
+        let status = command.status()?;
+        ExitCode::from(status.code().ok_or_else(|| io::Error::other(format!("rustc ended with {status}")))? as u8)
+    } else {
+        return Err(command.exec());
+    };
+    let output_path = find_output_path(&arguments).filter(|_| exit_code == ExitCode::SUCCESS);
+    if let Some((flags, path)) = instrumentation_flags.zip(output_path) {
+        // Cargo then compiles the crate again when the flags change.
+        let mut dependency_file = fs::File::options().append(true).open(path.with_extension("d"))?;
+        writeln!(dependency_file, "# env-dep:{FLAGS_VARIABLE}={flags}")?;
+    }
+    Ok(exit_code)
 }
 
 /// Replaces the `cdylib` of a simulation's crate by an empty file. No test uses it, and the facades are not relocatable.
@@ -86,22 +101,26 @@ fn omit_shared_library(arguments: &mut [OsString]) -> io::Result<()> {
 }
 
 /// Adds the flags for the user's own packages, which cargo's stable configuration cannot express.
-fn add_instrumentation_flags(arguments: &mut Vec<OsString>) {
+///
+/// For such a package, returns the value of [`FLAGS_VARIABLE`].
+fn add_instrumentation_flags(arguments: &mut Vec<OsString>) -> Option<String> {
     let [package, user_packages, flags] =
-        ["CARGO_PKG_NAME", "RELAYSIM_USER_PACKAGES", "RELAYSIM_INSTRUMENTATION_FLAGS"]
+        ["CARGO_PKG_NAME", "RELAYSIM_USER_PACKAGES", FLAGS_VARIABLE]
             .map(|name| env::var(name).unwrap_or_default());
     // A build script's own calls of rustc lack the variable, and crates for the host lack the `cfg`.
     let index = arguments.iter().position(|argument| argument == "--cfg=relaysim");
-    let Some(index) = env::var_os("CARGO_CRATE_NAME").and(index) else { return };
+    let index = env::var_os("CARGO_CRATE_NAME").and(index)?;
     if !user_packages.split_whitespace().any(|name| name == package) {
         // A relative path would make the locks and atomics of a vendored simulator preemption points.
         let root = arguments.iter_mut().find(|argument| Path::new(argument).ends_with("src/lib.rs"));
         root.into_iter().for_each(|root| *root = env::current_dir().unwrap_or_default().join(&root).into());
+        None
     } else {
         let level = arguments.iter().find_map(|argument| argument.to_str()?.strip_prefix("opt-level="));
-        let flags = flags.replace("{opt-level}", level.unwrap_or("0"));
+        let expanded_flags = flags.replace("{opt-level}", level.unwrap_or("0"));
         // LLVM's first pass sets the type of the pipeline, so a module pass must precede `lower-atomic`.
-        arguments.splice(index..index, flags.split_whitespace().map(OsString::from));
+        arguments.splice(index..index, expanded_flags.split_whitespace().map(OsString::from));
+        Some(flags)
     }
 }
 

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use cargo_metadata::{Metadata, Package};
+
 use crate::Optimization;
+use crate::workspace::list_source_files;
 
 /// A guard on each control-flow edge, for automatic triggers. journal/fault-search.md has their cost.
 const EDGE_FLAGS: [&str; 4] = [
@@ -15,22 +18,31 @@ const EDGE_FLAGS: [&str; 4] = [
 /// Without link-time optimization each guard is a call. This skips those calls in a run without automatic triggers.
 /// With link-time optimization it crashes LLVM.
 const GATE_FLAG: &str = "-Cllvm-args=-sanitizer-coverage-gated-trace-callbacks";
-/// The rustflag of a profile-guided build whose tests have no automatic triggers. See journal/edge-guards.md.
-pub(crate) const OMIT_GUARDS_FLAG: &str = "--cfg=relaysim_without_edge_guards";
+/// Only this method of `Sim` creates automatic triggers.
+const GENERATOR_METHOD_NAME: &str = "generate_faults";
 /// The parser of raw profiles reads only uncompressed names.
 const COVERAGE_FLAGS: [&str; 2] = ["-Cinstrument-coverage", "-Cllvm-args=-enable-name-compression=false"];
+
+/// Whether the source of a user's package, or of a library of tests, names the method that needs edge guards.
+pub(crate) fn names_fault_generator(graph: &Metadata, user_packages: &BTreeSet<&str>) -> bool {
+    let can_call_simulator = |package: &&Package| {
+        let is_library = package.source.is_some() && package.dependencies.iter().any(|other| other.name == "relaysim");
+        is_library || user_packages.contains(package.name.as_str())
+    };
+    let mut paths = graph.packages.iter().filter(can_call_simulator).flat_map(list_source_files);
+    paths.any(|path| std::fs::read_to_string(path).is_ok_and(|source| source.contains(GENERATOR_METHOD_NAME)))
+}
 
 /// Returns the environment variables that make the wrapper instrument `user_packages`.
 pub(crate) fn list_wrapper_variables(
     optimization: Optimization,
     uses_lto: bool,
     measures_coverage: bool,
-    rustflags: &[String],
+    has_edge_guards: bool,
     user_packages: &BTreeSet<&str>,
 ) -> [(&'static str, String); 2] {
-    let mut flags =
-        Vec::from_iter(EDGE_FLAGS.into_iter().filter(|_| !rustflags.iter().any(|flag| flag == OMIT_GUARDS_FLAG)));
-    flags.extend((optimization == Optimization::Quick && !uses_lto).then_some(GATE_FLAG));
+    let mut flags = Vec::from_iter(EDGE_FLAGS.into_iter().filter(|_| has_edge_guards));
+    flags.extend((has_edge_guards && optimization == Optimization::Quick && !uses_lto).then_some(GATE_FLAG));
     flags.extend(COVERAGE_FLAGS.iter().filter(|_| measures_coverage));
     let package_names = Vec::from_iter(user_packages.iter().copied());
     [("RELAYSIM_USER_PACKAGES", package_names.join(" ")), ("RELAYSIM_INSTRUMENTATION_FLAGS", flags.join(" "))]
@@ -52,7 +64,7 @@ mod tests {
                 Optimization::Quick,
                 uses_lto(&manifest, &overrides),
                 false,
-                &[],
+                true,
                 &BTreeSet::new(),
             );
             assert_eq!(variables.iter().any(|(_, flags)| flags.contains(GATE_FLAG)), expects_gate, "{setting}");

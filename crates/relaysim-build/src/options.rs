@@ -49,6 +49,9 @@ pub struct BuildOptions {
     /// Add the counters of source-based coverage to the user's own crates
     #[cfg_attr(feature = "clap", arg(skip))]
     pub measures_coverage: bool,
+    /// Add no guards for automatic triggers, even if the source can generate faults
+    #[cfg_attr(feature = "clap", arg(skip))]
+    pub omits_edge_guards: bool,
     /// Build for this target triple
     #[cfg_attr(feature = "clap", arg(long, value_name = "TRIPLE"))]
     pub target: Option<String>,

@@ -131,7 +131,7 @@ impl<'a> ShadowBuild<'a> {
             optimization,
             uses_lto,
             options.measures_coverage,
-            &self.cargo.toolchain.rustflags,
+            !options.omits_edge_guards && instrumentation::names_fault_generator(&original_graph, &user_packages),
             &user_packages,
         );
         self.cargo.toolchain.wrapper_variables.extend(variables);

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use object::Object;
 use relaysim_format::{FaultKind, format_schedule};
 use relaysim_runner::read_bundle;
 use serde_json::Value;
 
 use crate::farm::fixture::{Farm, TOKEN};
-use crate::fixture::{Project, TRACING_DEPENDENCY, run_command};
+use crate::fixture::{Project, TRACING_DEPENDENCY, format_client_test, run_command};
 
 fn write_sources(project: Project) -> Project {
     project.append_to_file("Cargo.toml", &format!("{TRACING_DEPENDENCY}[lib]\nname = \"server\"\n"));
@@ -26,6 +27,12 @@ fn list_failures(project: &Project, option: &str) -> Vec<Value> {
 #[test]
 fn automatic_triggers_find_a_narrow_window_and_their_schedules_replay_in_another_build() {
     let project = write_sources(Project::new_optimized("automatic-triggers"));
+    // The library is compiled without edge guards first, and must be compiled again although only the test changes.
+    project.write_file("tests/sim.rs", format_client_test("idle", ""));
+    let build_id = project.run_campaign(&["--seeds=0"]).parse_verdicts()[0]["build_id"].clone();
+    let build = std::fs::read(project.root.join(".relaysim/builds").join(build_id.as_str().unwrap())).unwrap();
+    assert!(object::File::parse(build.as_slice()).unwrap().section_by_name("__sancov_guards").is_none());
+    project.write_file("tests/sim.rs", include_str!("sources/fault_search_test.rs"));
     let control_count = list_failures(&project, "--parameter=burst_count=16").len();
     for [option, other_option] in [["--no-pgo", "--release"], ["--release", "--no-pgo"]] {
         let failures = list_failures(&project, option);

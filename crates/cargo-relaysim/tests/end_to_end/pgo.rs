@@ -110,7 +110,7 @@ fn profile_guided_campaign_keeps_verdicts_and_resumes() {
     project
         .run_campaign(&["generates_faults", "--seeds=9", "--executable", build_path.to_str().unwrap()])
         .assert_exit_code(2)
-        .assert_contains("this profile-guided build has no automatic triggers");
+        .assert_contains("this build has no automatic triggers");
     // An invalid profile ends the command before it compiles the simulator again.
     list_files("profraw").for_each(|path| fs::write(path, "invalid").unwrap());
     project.run_campaign(&["--pgo"]).assert_contains("the profile of a training run is invalid");

@@ -14,7 +14,6 @@ use relaysim_format::{BuildId, RunSpec};
 use self::indexed_profile::Profile;
 use crate::error::{BuildError, IoContext};
 use crate::filesystem::{create_canonical_directory, hash_to_file_name};
-use crate::instrumentation::OMIT_GUARDS_FLAG;
 use crate::{Build, BuildOptions, Optimization, build_tests, build_variant};
 
 /// `__llvm_profile_write_buffer` omits value profiles, and they gain nothing (journal/compiler-settings.md).
@@ -96,9 +95,9 @@ impl<'a> InstrumentedBuild<'a> {
             return build_tests(&BuildOptions { release: true, ..self.options.clone() });
         };
         let profile_flag = format!("-Cprofile-use={}", profile_path.display());
-        let mut rustflags = [&[profile_flag.as_str()][..], &OPTIMIZATION_RUSTFLAGS].concat();
-        rustflags.extend((!has_edge_guards).then_some(OMIT_GUARDS_FLAG));
-        build_variant(self.options, Optimization::ProfileGuided, &rustflags)
+        let rustflags = [&[profile_flag.as_str()][..], &OPTIMIZATION_RUSTFLAGS].concat();
+        let options = BuildOptions { omits_edge_guards: !has_edge_guards, ..self.options.clone() };
+        build_variant(&options, Optimization::ProfileGuided, &rustflags)
     }
 
     /// The merged profile is named after its contents, so cargo recompiles only when they change.

@@ -55,17 +55,16 @@ pub(super) fn count_edges() -> usize {
     get_guards().len()
 }
 
-/// Returns whether the build has guards, or an error if a profile-guided build has omitted them.
+/// Returns whether the build has guards, or an error if a simulation build has omitted them.
 ///
 /// The build looks for this function's name in the profiles of the training runs.
 #[inline(never)]
 pub(super) fn request_edge_guards() -> Result<bool, String> {
-    if cfg!(relaysim_without_edge_guards) {
-        return Err(
-            "this profile-guided build has no automatic triggers, because its training runs generated no faults; \
-            build it with this test and these parameters, or pass --no-pgo if only a few seeds generate faults"
-                .into(),
-        );
+    if cfg!(relaysim) && count_edges() == 0 {
+        return Err("this build has no automatic triggers; if it is profile-guided, build it with this test and these \
+            parameters, or pass --no-pgo if only a few seeds generate faults; otherwise mention `generate_faults` in a \
+            source file below `src` or `tests`"
+            .into());
     }
     Ok(count_edges() > 0)
 }
