@@ -9,6 +9,8 @@
 //!
 //! Invariant: of two packets for one tick, the one that was scheduled first is never in a nearer queue.
 
+pub(super) use super::arrival_order::Arrival;
+use super::arrival_order::{ArrivalSorter, RANK_COUNT};
 use super::calendar::{CalendarQueue, HORIZON};
 use super::moment::{Moment, Phase};
 use super::packet::Packet;
@@ -20,18 +22,6 @@ use slab::Slab;
 const MAX_WINDOW_DURATION_NS: u64 = 1_500_000;
 /// A tick with fewer packets does not evict the entries of the next from the cache.
 const MIN_BUSY_PACKET_COUNT: usize = 8;
-
-/// It exceeds every host identifier.
-const RANK_COUNT: u32 = 1 << 20;
-/// An insertion sort that needs more moves per packet yields to a merge sort.
-const MAX_MOVES_PER_PACKET: usize = 8;
-
-/// A packet in flight.
-pub(super) struct Arrival {
-    /// The low bits of a moment, and a rank. It is never above `u64::MAX - RANK_COUNT`, because the last phase is unused.
-    pub(super) order_key: u64,
-    pub(super) packet: Packet,
-}
 
 pub(crate) struct ArrivalQueue {
     pub(super) now_ns: u64,
@@ -52,6 +42,7 @@ pub(crate) struct ArrivalQueue {
     overflow_packets: Slab<Arrival>,
     /// The packets that arrive at the current tick.
     pub(super) due_packets: Vec<Arrival>,
+    sorter: ArrivalSorter,
     /// Set while a queue forwards the packets that have left it since the previous tick. They can arrive in this one.
     pub(super) accepts_due_packets: bool,
     /// The last tick whose packets have been prefetched.
@@ -73,6 +64,7 @@ impl ArrivalQueue {
             window_shift: 0,
             overflow_packets: Slab::new(),
             due_packets: Vec::new(),
+            sorter: ArrivalSorter::default(),
             accepts_due_packets: false,
             prefetched_tick: 0,
         };
@@ -108,25 +100,9 @@ impl ArrivalQueue {
         self.due_packets.push(self.create_arrival(packet, source));
     }
 
-    /// The packets are nearly in order already, unless many were scheduled at one moment or imported.
     #[inline]
     pub(super) fn sort_due_packets(&mut self) {
-        // The keys wrap around, so they count from the next moment.
-        let next_key = (self.moment.0 + 1).wrapping_mul(RANK_COUNT.into());
-        let (arrivals, get_key) =
-            (&mut self.due_packets[..], |arrival: &Arrival| arrival.order_key.wrapping_sub(next_key));
-        let mut remaining_move_count = MAX_MOVES_PER_PACKET * arrivals.len();
-        for end in 1..arrivals.len() {
-            let mut index = end;
-            while index > 0 && get_key(&arrivals[index - 1]) > get_key(&arrivals[index]) {
-                arrivals.swap(index - 1, index);
-                index -= 1;
-            }
-            let Some(move_count) = remaining_move_count.checked_sub(end - index) else {
-                return arrivals.sort_by_key(get_key);
-            };
-            remaining_move_count = move_count;
-        }
+        self.sorter.sort_arrivals(&mut self.due_packets, (self.moment.0 + 1).wrapping_mul(RANK_COUNT.into()));
     }
 
     /// Selects the length of a window. It must precede the first packet.

@@ -8,6 +8,7 @@
 
 mod address;
 mod announcements;
+mod arrival_order;
 mod arrivals;
 mod bandwidth;
 mod binding;

@@ -8,18 +8,11 @@ use crate::rng::Rng;
 use relaysim_model::HostId;
 use relaysim_prefetch::prefetch_lines;
 
-const INITIAL_COUNTER_COUNT: usize = 256;
+const MIN_COUNTER_COUNT: usize = 32;
 /// Bounds the probability that a lookup has a second probe, which is a mispredicted branch.
-const MAX_LOAD_DIVISOR: usize = 8;
-/// Exceeds the packets of one direction and tick, which would take over 1 GiB.
-const NUMBERS_PER_TICK: u64 = 1 << 24;
-
-#[derive(Clone, Copy, Default)]
-struct Counter {
-    path_key: u64,
-    /// That of the next packet. It counts from the `first_number` of the tick in which the entry was created.
-    packet_number: u64,
-}
+const MAX_LOAD_DIVISOR: usize = 4;
+/// The bits of a counter that hold its number of packets. More packets in one direction and tick would take over 1 GiB.
+const COUNT_MASK: u64 = (1 << 24) - 1;
 
 /// One direction of a link. It is valid until the next call of [`PacketStreams::open_direction`] or `start_tick`.
 #[derive(Clone, Copy)]
@@ -31,11 +24,12 @@ pub(super) struct Direction {
 
 pub(super) struct PacketStreams {
     pub(super) packet_rng: Rng,
-    /// A hash table with linear probing. An entry whose `packet_number` is below `first_number` is vacant.
-    counters: Box<[Counter]>,
-    first_number: u64,
-    /// How many more directions fit in `counters` in this tick.
-    free_count: usize,
+    /// A hash table with linear probing. An entry is the sum of a path key and a number of packets, or 0 if it is vacant.
+    counters: Vec<u64>,
+    /// The entries of `counters` that are not vacant.
+    used_count: usize,
+    /// The maximum of `used_count` in recent ticks. It selects the table's length, so that the table stays in the cache.
+    recent_used_count: usize,
     tick_key: u64,
 }
 
@@ -44,43 +38,47 @@ pub(super) fn get_direction_key(source: &Interface, destination: &Interface) -> 
     source.link_key ^ destination.link_key.rotate_left(31)
 }
 
-/// Distinct for each source and destination. Unlike the key of a direction, it needs no load, so a send can prefetch its counter.
+/// Distinct for each pair of hosts, and 0 in the bits of `COUNT_MASK`. It needs no load, so a send can prefetch its counter.
 #[inline(always)]
 fn get_path_key([source, destination]: [HostId; 2]) -> u64 {
-    (u64::from(source.0) << 20 ^ u64::from(destination.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32)
+    !(u64::from(source.0) << 44 ^ u64::from(destination.0) << 24) & !COUNT_MASK
 }
 
 impl PacketStreams {
     pub(super) fn new(seed: u64) -> Self {
-        let counters = vec![Counter::default(); INITIAL_COUNTER_COUNT].into();
-        let packet_rng = Rng::from_name(seed, "packets");
-        let mut streams = Self { packet_rng, counters, first_number: 0, free_count: 0, tick_key: 0 };
-        streams.start_tick(0);
-        streams
+        let (counters, packet_rng) = (vec![0; MIN_COUNTER_COUNT], Rng::from_name(seed, "packets"));
+        Self { packet_rng, counters, used_count: 0, recent_used_count: 0, tick_key: 0 }
     }
 
     #[inline]
     pub(super) fn start_tick(&mut self, now_ns: u64) {
-        (self.first_number, self.free_count) =
-            (self.first_number + NUMBERS_PER_TICK, self.counters.len() / MAX_LOAD_DIVISOR);
         self.tick_key = now_ns.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        if self.used_count > 0 {
+            let used_count = std::mem::take(&mut self.used_count);
+            self.recent_used_count = used_count.max(self.recent_used_count * 7 / 8);
+            let length = (self.recent_used_count * (MAX_LOAD_DIVISOR + 1)).next_power_of_two().max(MIN_COUNTER_COUNT);
+            self.counters.clear();
+            self.counters.resize(length, 0);
+        }
+    }
+
+    #[inline(always)]
+    fn get_first_index(&self, path_key: u64) -> usize {
+        ((path_key >> 24).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 36) as usize & (self.counters.len() - 1)
     }
 
     #[inline(always)]
     pub(super) fn prefetch_counter(&self, hosts: [HostId; 2]) {
-        prefetch_lines(
-            self.counters.as_ptr().wrapping_add(get_path_key(hosts) as usize & (self.counters.len() - 1)),
-            1,
-        );
+        prefetch_lines(self.counters.as_ptr().wrapping_add(self.get_first_index(get_path_key(hosts))), 1);
     }
 
     #[inline(always)]
     fn find_index(&self, path_key: u64) -> usize {
-        let mask = self.counters.len() - 1;
-        let mut index = path_key as usize & mask;
-        while (self.counters[index].packet_number >= self.first_number) & (self.counters[index].path_key != path_key) {
+        let mut index = self.get_first_index(path_key);
+        // Two comparisons would compile to a branch on whether the direction is new, which is unpredictable.
+        while self.counters[index].min(self.counters[index] ^ path_key) > COUNT_MASK {
             std::hint::cold_path();
-            index = (index + 1) & mask;
+            index = (index + 1) & (self.counters.len() - 1);
         }
         index
     }
@@ -88,33 +86,32 @@ impl PacketStreams {
     #[cold]
     #[inline(never)]
     fn grow_table(&mut self) {
-        let counters = vec![Counter::default(); 2 * self.counters.len()].into();
-        let old_counters = std::mem::replace(&mut self.counters, counters);
-        self.free_count = old_counters.len() / MAX_LOAD_DIVISOR;
-        for &counter in old_counters.iter().filter(|counter| counter.packet_number >= self.first_number) {
-            self.counters[self.find_index(counter.path_key)] = counter;
+        let counters = vec![0; 4 * self.counters.len()];
+        for counter in std::mem::replace(&mut self.counters, counters).into_iter().filter(|&counter| counter != 0) {
+            let index = self.find_index(counter & !COUNT_MASK);
+            self.counters[index] = counter;
         }
     }
 
     #[inline(always)]
     pub(super) fn open_direction(&mut self, hosts: [HostId; 2], direction_key: u64) -> Direction {
-        if self.free_count == 0 {
+        if self.used_count * MAX_LOAD_DIVISOR >= self.counters.len() {
             self.grow_table();
         }
         let path_key = get_path_key(hosts);
         let counter_index = self.find_index(path_key);
         let counter = &mut self.counters[counter_index];
-        self.free_count -= usize::from(counter.packet_number < self.first_number);
-        *counter = Counter { path_key, packet_number: counter.packet_number.max(self.first_number) };
-        Direction { counter_index, key_offset: (direction_key ^ self.tick_key).wrapping_sub(self.first_number) }
+        self.used_count += usize::from(*counter == 0);
+        *counter |= path_key;
+        Direction { counter_index, key_offset: (direction_key ^ self.tick_key).wrapping_sub(path_key) }
     }
 
     /// Returns the random stream of the next packet in `direction`.
     #[inline(always)]
     pub(super) fn create_packet_rng(&mut self, direction: Direction) -> Rng {
         let counter = &mut self.counters[direction.counter_index];
-        counter.packet_number += 1;
-        self.packet_rng.derive_stream(direction.key_offset.wrapping_add(counter.packet_number))
+        *counter += 1;
+        self.packet_rng.derive_stream(direction.key_offset.wrapping_add(*counter))
     }
 }
 
