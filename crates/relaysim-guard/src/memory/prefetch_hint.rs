@@ -5,10 +5,12 @@
 use crate::sys::code::edit_code;
 use crate::sys::stdio::abandon_attempt;
 use std::arch::x86_64::__cpuid;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// The build omits further sites, which then keep their hint.
 const MAX_SITE_COUNT: usize = 64 << 10;
+/// Changing the hint copies megabytes of code, which takes 3 ms. Only a large or long run recovers that.
+const MIN_SCANNED_BYTES: usize = 64 << 20;
 /// `prefetcht0` has 1 in the `reg` field of its ModR/M byte, and `prefetcht1` has 2.
 const T0_TO_T1_MASK: u8 = (1 ^ 2) << 3;
 
@@ -16,6 +18,7 @@ const T0_TO_T1_MASK: u8 = (1 ^ 2) << 3;
 crate::declare_patched_static!(RELAYSIM_PREFETCH_SITES: [u32; MAX_SITE_COUNT], ".relaysim_prefetch_sites");
 
 static IS_T1_HINT_PENDING: AtomicBool = AtomicBool::new(false);
+static SCANNED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
 /// Reads the real CPU's family. Call it before `cpuid` is trapped.
 pub fn select_prefetch_hint() {
@@ -23,14 +26,17 @@ pub fn select_prefetch_hint() {
     IS_T1_HINT_PENDING.store(!cfg!(relaysim_instrumented) && prefers_t1_hint(__cpuid(0).ebx, __cpuid(1).eax), Relaxed);
 }
 
-/// Replaces each `prefetcht0` by `prefetcht1`, if that was selected and has not been done.
-///
-/// This copies megabytes of code, so call it only once the run has outgrown the L2 cache.
-#[inline(never)]
-pub(super) fn apply_prefetch_hint() {
-    if !IS_T1_HINT_PENDING.swap(false, Relaxed) {
-        return;
+/// Records a scan of the heap, and applies the selected hint once the scans have reached `MIN_SCANNED_BYTES`.
+pub(super) fn count_scanned_bytes(byte_count: usize) {
+    let total_bytes = SCANNED_BYTES.fetch_add(byte_count, Relaxed) + byte_count;
+    if total_bytes >= MIN_SCANNED_BYTES && IS_T1_HINT_PENDING.swap(false, Relaxed) {
+        apply_t1_hint();
     }
+}
+
+/// Replaces each `prefetcht0` by `prefetcht1`.
+#[inline(never)]
+fn apply_t1_hint() {
     let sites = &RELAYSIM_PREFETCH_SITES[..RELAYSIM_PREFETCH_SITES.partition_point(|&address| address != 0)];
     let Some((&first_address, &last_address)) = sites.first().zip(sites.last()) else { return };
     let replace_hints = || {

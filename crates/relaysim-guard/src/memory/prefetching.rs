@@ -66,7 +66,7 @@ pub fn find_first_pointer(block: Range<usize>) -> usize {
 /// Calls [`relaysim_prefetch::find_working_sets`] for the run heap. The side heap must be selected.
 pub fn find_working_sets(roots: &[Range<usize>], visit: &mut dyn FnMut(&[usize], Range<usize>), report_progress: fn()) {
     #[cfg(target_arch = "x86_64")]
-    super::prefetch_hint::apply_prefetch_hint();
+    super::prefetch_hint::count_scanned_bytes(RunHeap.get_used_range().len());
     // A scan would read the pages of dead processes back from their files.
     if RunHeap.get_used_range().len() > MAX_SCANNED_BYTES || super::dead_pages::is_swapping() {
         roots.iter().for_each(|_| visit(&[], 0..0));
