@@ -105,8 +105,7 @@ fn omit_shared_library(arguments: &mut [OsString]) -> io::Result<()> {
 /// For such a package, returns the value of [`FLAGS_VARIABLE`].
 fn add_instrumentation_flags(arguments: &mut Vec<OsString>) -> Option<String> {
     let [package, user_packages, flags] =
-        ["CARGO_PKG_NAME", "RELAYSIM_USER_PACKAGES", FLAGS_VARIABLE]
-            .map(|name| env::var(name).unwrap_or_default());
+        ["CARGO_PKG_NAME", "RELAYSIM_USER_PACKAGES", FLAGS_VARIABLE].map(|name| env::var(name).unwrap_or_default());
     // A build script's own calls of rustc lack the variable, and crates for the host lack the `cfg`.
     let index = arguments.iter().position(|argument| argument == "--cfg=relaysim");
     let index = env::var_os("CARGO_CRATE_NAME").and(index)?;

@@ -61,10 +61,12 @@ pub(super) fn count_edges() -> usize {
 #[inline(never)]
 pub(super) fn request_edge_guards() -> Result<bool, String> {
     if cfg!(relaysim) && count_edges() == 0 {
-        return Err("this build has no automatic triggers; if it is profile-guided, build it with this test and these \
+        return Err(
+            "this build has no automatic triggers; if it is profile-guided, build it with this test and these \
             parameters, or pass --no-pgo if only a few seeds generate faults; otherwise mention `generate_faults` in a \
             source file below `src` or `tests`"
-            .into());
+                .into(),
+        );
     }
     Ok(count_edges() > 0)
 }

@@ -7,12 +7,14 @@
 
 mod blocks;
 mod buffer_pool;
+mod recent_blocks;
 
 use super::address_space::{READ_WRITE, map_range, request_huge_pages};
 use super::block_templates::{MIN_TEMPLATE_SIZE, TEMPLATE_ALIGNMENT};
 use super::dead_pages::is_swapping;
 use super::owners::{GRANULE_SIZE, LargeBlock, MIN_LARGE_SIZE, Owner, extend_table, locate_entry, prefetch_entry};
 use crate::sys::stdio::abandon_attempt;
+use recent_blocks::RecentBlocks;
 use relaysim_prefetch::{CACHE_LINE_SIZE, HashTableRegistry, prefetch_line, prefetch_lines};
 use std::alloc::Layout;
 use std::ops::Range;
@@ -142,6 +144,7 @@ pub struct Heap {
     /// Set once `total_buffer_size`, the weighted size of all buffers that have been created, exceeds the cache.
     buffer_pools: Option<NonNull<buffer_pool::PoolTable>>,
     total_buffer_size: usize,
+    recent_blocks: RecentBlocks,
     talc: Talc<Region>,
     pub hash_tables: HashTableRegistry,
 }
@@ -155,6 +158,7 @@ impl Heap {
             chunk_header: ptr::null_mut(),
             buffer_pools: None,
             total_buffer_size: 0,
+            recent_blocks: RecentBlocks::EMPTY,
             talc: Talc::new(Region::new(range)),
             hash_tables: HashTableRegistry::new(),
         }
@@ -204,7 +208,7 @@ impl Heap {
             // SAFETY: the size is not zero.
             while unsafe { self.talc.malloc(layout) }.is_ok() {}
         }
-        (self.free_lists, self.chunk) = ([[ptr::null_mut(); _]; _], 0..0);
+        (self.free_lists, self.chunk, self.recent_blocks) = ([[ptr::null_mut(); _]; _], 0..0, RecentBlocks::EMPTY);
         self.talc.oom_handler = Region::new(address..end);
     }
 
@@ -405,6 +409,9 @@ impl Heap {
     /// which is unlikely to find a gap of exactly that size, therefore requests the least size of the next bin.
     unsafe fn find_large_block(&mut self, layout: Layout) -> Option<NonNull<u8>> {
         const TAG_SIZE: usize = size_of::<usize>();
+        if let Some(block) = self.recent_blocks.take_block(layout) {
+            return Some(block);
+        }
         let size = layout.size();
         // SAFETY: the sizes are not zero, and the block is shrunk from the layout with which it was allocated.
         unsafe {
@@ -433,7 +440,9 @@ impl Heap {
                 block.write_bytes(0, layout.size());
             }
             LargeBlock::erase_record(block.addr().get());
-            self.talc.free(block, pad_large_layout(layout));
+            if let Some((block, layout)) = self.recent_blocks.add_block(block, layout) {
+                self.talc.free(block, pad_large_layout(layout));
+            }
         }
     }
 

@@ -23,7 +23,7 @@ enum Operation {
 }
 
 fn generate_operation() -> impl Strategy<Value = Operation> {
-    let size = || prop_oneof![8 => 1..130usize, 8 => 1..9000usize, 1 => 1..700_000usize];
+    let size = || prop_oneof![8 => 1..130usize, 8 => 1..9000usize, 4 => 8192..8194usize, 1 => 1..700_000usize];
     prop_oneof![
         2 => (size(), 0..13u32, any::<bool>())
             .prop_map(|(size, shift, is_zeroed)| Operation::Allocate { size, alignment: 1 << shift, is_zeroed }),
@@ -141,6 +141,20 @@ fn pooled_buffers_are_distinct_and_reused_and_listed_with_their_owners() {
             }
         }
         assert!(heap.get_used_range().len() - initial_size < 4 << 20);
+    });
+}
+
+#[test]
+fn freed_large_block_is_reused_before_an_earlier_gap_and_zeroed_on_request() {
+    let layout = Layout::array::<u8>(8192).unwrap();
+    // SAFETY: the size is not zero, and each block is used only while it is live.
+    with_heap(3, 64 << 20, |heap| unsafe {
+        let blocks = [(); 40].map(|()| heap.allocate(layout).unwrap());
+        blocks.iter().for_each(|block| block.write_bytes(1, layout.size()));
+        blocks.iter().for_each(|&block| heap.deallocate(block, layout));
+        assert_eq!(heap.list_blocks().count(), 0);
+        assert_eq!(heap.allocate_zeroed(layout), Some(blocks[39]));
+        assert!(std::slice::from_raw_parts(blocks[39].as_ptr(), layout.size()) == [0; 8192]);
     });
 }
 
