@@ -14,6 +14,17 @@ pub fn prefetch_line(address: *const u8) {
     }
 }
 
+/// As [`prefetch_line`], for a line that is written soon. It reaches the L1 cache, whichever hint the run selects.
+#[inline(always)]
+#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
+pub fn prefetch_line_for_write(address: *const u8) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: as in `prefetch_line`. A processor without the instruction executes it as a no-op.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+}
+
 /// Starts to load `line_count` cache lines from `address`, which need not be valid.
 #[inline(always)]
 pub fn prefetch_lines<T: ?Sized>(address: *const T, line_count: usize) {

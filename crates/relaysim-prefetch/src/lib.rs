@@ -13,7 +13,7 @@ mod task_prefetcher;
 mod working_set;
 
 pub use block_log::{BlockKind, BlockLogs, LineIndex, record_allocation, record_deallocation, record_receive_buffer};
-pub use cache::{CACHE_LINE_SIZE, load_word, prefetch_line, prefetch_lines};
+pub use cache::{CACHE_LINE_SIZE, load_word, prefetch_line, prefetch_line_for_write, prefetch_lines};
 pub use flow_table::FlowKey;
 pub use hash_tables::{HashTable, HashTableRegistry};
 pub use heap_graph::{find_first_pointer, find_working_sets};

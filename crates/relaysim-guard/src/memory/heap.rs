@@ -15,7 +15,7 @@ use super::dead_pages::is_swapping;
 use super::owners::{GRANULE_SIZE, LargeBlock, MIN_LARGE_SIZE, Owner, extend_table, locate_entry, prefetch_entry};
 use crate::sys::stdio::abandon_attempt;
 use recent_blocks::RecentBlocks;
-use relaysim_prefetch::{CACHE_LINE_SIZE, HashTableRegistry, prefetch_line, prefetch_lines};
+use relaysim_prefetch::{CACHE_LINE_SIZE, HashTableRegistry, prefetch_line_for_write, prefetch_lines};
 use std::alloc::Layout;
 use std::ops::Range;
 use std::ptr::{self, NonNull};
@@ -61,7 +61,7 @@ fn get_block_size(class: usize) -> usize {
 #[inline(always)]
 fn prefetch_block(block: *const u8, size: usize) {
     for offset in [CACHE_LINE_SIZE, size / 2 + CACHE_LINE_SIZE / 2, size - 1] {
-        prefetch_line(block.wrapping_add(offset));
+        prefetch_line_for_write(block.wrapping_add(offset));
     }
 }
 
@@ -257,7 +257,7 @@ impl Heap {
         // SAFETY: `block` is on a free list, so its first word is the next pointer, and the table covers it.
         unsafe {
             *head = block.cast().read();
-            prefetch_line(*head);
+            prefetch_line_for_write(*head);
             prefetch_entry(head.addr());
             if alignment_index == ALIGNMENT_COUNT - 1 && class >= SEGMENT_SIZE / MIN_BLOCK_SIZE {
                 prefetch_lines(head.wrapping_add(CACHE_LINE_SIZE), SEGMENT_SIZE / CACHE_LINE_SIZE);

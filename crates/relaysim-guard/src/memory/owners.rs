@@ -98,7 +98,7 @@ pub fn locate_entry(address: usize) -> *mut Owner {
 /// Prefetches the entry of a block that will soon be allocated. A store that misses the cache delays all later stores.
 #[inline(always)]
 pub fn prefetch_entry(address: usize) {
-    relaysim_prefetch::prefetch_line(locate_entry(address).cast());
+    relaysim_prefetch::prefetch_line_for_write(locate_entry(address).cast());
 }
 
 /// Returns the part of the table that is mapped for the heap addresses `range`.

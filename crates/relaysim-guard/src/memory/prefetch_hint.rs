@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 /// The build omits further sites, which then keep their hint.
 const MAX_SITE_COUNT: usize = 64 << 10;
 /// Changing the hint copies megabytes of code, which takes 3 ms. Only a large or long run recovers that.
+const MIN_HEAP_BYTES: usize = 8 << 20;
 const MIN_SCANNED_BYTES: usize = 64 << 20;
 /// `prefetcht0` has 1 in the `reg` field of its ModR/M byte, and `prefetcht1` has 2.
 const T0_TO_T1_MASK: u8 = (1 ^ 2) << 3;
@@ -26,10 +27,10 @@ pub fn select_prefetch_hint() {
     IS_T1_HINT_PENDING.store(!cfg!(relaysim_instrumented) && prefers_t1_hint(__cpuid(0).ebx, __cpuid(1).eax), Relaxed);
 }
 
-/// Records a scan of the heap, and applies the selected hint once the scans have reached `MIN_SCANNED_BYTES`.
+/// Records a scan of the heap, and applies the selected hint once the heap or the sum of the scans is large.
 pub(super) fn count_scanned_bytes(byte_count: usize) {
     let total_bytes = SCANNED_BYTES.fetch_add(byte_count, Relaxed) + byte_count;
-    if total_bytes >= MIN_SCANNED_BYTES && IS_T1_HINT_PENDING.swap(false, Relaxed) {
+    if (byte_count >= MIN_HEAP_BYTES || total_bytes >= MIN_SCANNED_BYTES) && IS_T1_HINT_PENDING.swap(false, Relaxed) {
         apply_t1_hint();
     }
 }

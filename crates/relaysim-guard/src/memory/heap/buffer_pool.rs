@@ -4,12 +4,10 @@
 //! next allocations are selected in advance, so that their page walks overlap and their lines are prefetched. Buffers
 //! have chunks of their own, so that other blocks stay on few pages.
 
-use super::{
-    ALIGNMENT_COUNT, CHUNK_SIZE, CLASS_COUNT, ChunkHeader, Heap, get_alignment_index, get_block_size, prefetch_line,
-};
+use super::{ALIGNMENT_COUNT, CHUNK_SIZE, CLASS_COUNT, ChunkHeader, Heap, get_alignment_index, get_block_size};
 use crate::memory::address_space::SIDE_HEAP;
 use crate::memory::owners::{Owner, locate_entry};
-use relaysim_prefetch::{BlockKind, CACHE_LINE_SIZE, LineIndex, prefetch_lines};
+use relaysim_prefetch::{BlockKind, CACHE_LINE_SIZE, LineIndex, prefetch_line, prefetch_lines};
 use std::alloc::Layout;
 use std::ptr::NonNull;
 
