@@ -44,6 +44,10 @@ pub(super) struct Section {
 }
 
 impl Section {
+    fn find_block_offset(&self) -> Option<usize> {
+        if let Placement::Block(offset) = self.placement { Some(offset) } else { None }
+    }
+
     fn get_stride(&self) -> usize {
         self.description.size.next_multiple_of(PAGE_SIZE)
     }
@@ -55,6 +59,10 @@ pub(super) struct Copies {
     template: Vec<u8>,
     /// The sections that a new process can use without a trap.
     pub eager_indices: Vec<usize>,
+    /// The offset in a block of each entry and pointer that leads to the copy of such a section, and the offset of its target.
+    eager_pointers: Vec<[usize; 2]>,
+    /// The sections with a `Placement::Region`.
+    large_indices: Vec<usize>,
     mapped_end: usize,
     /// The entries that the latest sampled poll has used; see `hot_lines`. Each is 0, or equals that of its process.
     sample_table: Box<[Cell<usize>]>,
@@ -82,12 +90,16 @@ impl Copies {
             let page_indices = find_page(address).map_or(0..0, |first| first..first + size.div_ceil(PAGE_SIZE));
             Section { description, placement, is_fixed: false, page_indices, mapped_slot_count: 0 }
         });
-        let sections = sections.collect();
+        let sections = Vec::from_iter(sections);
+        let large_indices =
+            (0..sections.len()).filter(|&index| sections[index].find_block_offset().is_none()).collect();
         let template = vec![0; block_size.next_multiple_of(block_alignment)];
         let mut copies = Self {
             sections,
             template,
             eager_indices: Vec::new(),
+            eager_pointers: Vec::new(),
+            large_indices,
             mapped_end: SMALL_STATICS.start,
             sample_table: vec![Cell::new(0); descriptions.len()].into(),
             reserved_bytes: Vec::new(),
@@ -146,9 +158,7 @@ impl Copies {
 
     /// Lists the offsets in a block of the entry of the section `index`, and of a small section's copy.
     pub fn list_block_offsets(&self, index: usize) -> impl Iterator<Item = usize> {
-        let copy_offset =
-            if let Placement::Block(offset) = self.sections[index].placement { Some(offset) } else { None };
-        std::iter::once(index * WORD_SIZE).chain(copy_offset)
+        std::iter::once(index * WORD_SIZE).chain(self.sections[index].find_block_offset())
     }
 
     pub fn get_table(&self, process: ProcessSlot) -> &[usize] {
@@ -202,6 +212,24 @@ impl Copies {
                 self.eager_indices.extend((!is_lazy[index]).then_some(index));
             }
         }
+        self.eager_pointers = self.eager_indices.iter().flat_map(|&index| self.list_eager_pointers(index)).collect();
+    }
+
+    /// Lists the `eager_pointers` of the section `index`, whose targets are eager or fixed.
+    fn list_eager_pointers(&self, index: usize) -> impl Iterator<Item = [usize; 2]> {
+        let get_offset = |index: usize| self.sections[index].find_block_offset().expect("the section is eager");
+        let pointers =
+            self.sections[index].description.pointers.iter().filter(|&&(_, target)| !self.sections[target].is_fixed);
+        let pointers = pointers.map(move |&(pointer_offset, target)| {
+            let (offset, linked_address) =
+                (get_offset(index) + pointer_offset, self.sections[target].description.address);
+            [offset, get_offset(target).wrapping_add(self.read_template_word(offset).wrapping_sub(linked_address))]
+        });
+        pointers.chain([[index * WORD_SIZE, get_offset(index)]])
+    }
+
+    fn read_template_word(&self, offset: usize) -> usize {
+        usize::from_ne_bytes(*self.template[offset..].first_chunk().expect("the pointer is in its section"))
     }
 
     /// Marks each section from which pointers lead to a marked one.
@@ -222,8 +250,8 @@ impl Copies {
     /// Gives `process` the initial values. Until then, the copies of an earlier process in that slot stay readable.
     pub fn create_process(&mut self, process: ProcessSlot) {
         self.map_block(process);
-        for (index, section) in self.sections.iter().enumerate() {
-            if let (Placement::Region(_), Some(address)) = (section.placement, self.find_copy(process, index)) {
+        for (index, section) in self.large_indices.iter().map(|&index| (index, &self.sections[index])) {
+            if let Some(address) = self.find_copy(process, index) {
                 // SAFETY: the process that used the copy has ended, and the range is mapped again at once.
                 unsafe { unmap_range(address..address + section.get_stride()) };
                 map_copies(address..address + section.get_stride());
@@ -232,10 +260,10 @@ impl Copies {
         let block = self.locate_block(process);
         // SAFETY: the block is mapped, and has the template's size.
         unsafe { self.template.as_ptr().copy_to_nonoverlapping(block as *mut u8, self.template.len()) };
-        for position in 0..self.eager_indices.len() {
-            self.add_copy(process, self.eager_indices[position], &[]);
+        for &[offset, target_offset] in &self.eager_pointers {
+            // SAFETY: the word is inside the block.
+            unsafe { ((block + offset) as *mut usize).write_unaligned(block.wrapping_add(target_offset)) };
         }
-        self.eager_indices.iter().for_each(|&index| self.relocate_pointers(process, index));
     }
 
     /// Enters the copy of the section `index` in the table of `process`. Returns false if its region has no room.
@@ -272,10 +300,9 @@ impl Copies {
         let Placement::Block(offset) = self.sections[index].placement else { return };
         for &(pointer_offset, target) in &self.sections[index].description.pointers {
             let distance = self.get_entry(process, target).wrapping_sub(self.sections[target].description.address);
-            let bytes = self.template[offset + pointer_offset..].first_chunk().expect("the pointer is in its section");
             let pointer = (self.locate_block(process) + offset + pointer_offset) as *mut usize;
             // SAFETY: the pointer is inside the mapped block.
-            unsafe { pointer.write_unaligned(usize::from_ne_bytes(*bytes).wrapping_add(distance)) };
+            unsafe { pointer.write_unaligned(self.read_template_word(offset + pointer_offset).wrapping_add(distance)) };
         }
     }
 
