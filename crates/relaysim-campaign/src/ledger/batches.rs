@@ -7,6 +7,7 @@ use crate::{CampaignError, CampaignKey, ResultSetId};
 use futures_util::TryStreamExt;
 use itertools::Itertools;
 use relaysim_format::Verdict;
+use relaysim_runner::verdict_policy::NAME_SEPARATOR;
 use relaysim_scheduler::{
     AcceptedBatch, EncodedPasses, SeedSet, VerdictQuery, count_json_bytes, decode_record, encode_record,
 };
@@ -282,6 +283,11 @@ async fn has_cursor(
     Ok(false)
 }
 
+/// Returns an entry of the list that a merged row has in `unverified_machine`. No machine's name has the delimiter.
+pub(super) fn delimit_machine_name(name: &str) -> String {
+    format!("{NAME_SEPARATOR}{name}{NAME_SEPARATOR}")
+}
+
 /// The columns of a new row.
 pub(super) struct NewRow<'a> {
     pub result_set_id: ResultSetId,
@@ -383,9 +389,13 @@ impl WriteTransaction {
             VerdictQuery::Seeds(id, seeds) => return self.load_verdicts(*id, seeds).await,
             VerdictQuery::UnverifiedPasses(id, machine_name) => (id, machine_name),
         };
-        let sql =
-            format!("SELECT {ROW_COLUMNS} FROM batches WHERE result_set_id = $1 AND unverified_machine IN ($2, '')");
-        let query = sqlx::query_as::<_, BatchRow>(AssertSqlSafe(sql)).bind(id.0).bind(machine_name.clone());
+        let sql = format!(
+            "SELECT {ROW_COLUMNS} FROM batches WHERE result_set_id = $1
+             AND (unverified_machine IN ($2, '') OR REPLACE(unverified_machine, $3, '') <> unverified_machine)"
+        );
+        let name = super::sql::encode_text(machine_name);
+        let query = sqlx::query_as::<_, BatchRow>(AssertSqlSafe(sql)).bind(id.0);
+        let query = query.bind(name.clone()).bind(delimit_machine_name(&name));
         let (mut rows, mut verdicts) = (query.fetch(&mut *self.connection), Vec::new());
         while let Some(row) = rows.try_next().await? {
             let decoded = row.decode_verdicts(false).unwrap_or_default().into_iter();

@@ -4,13 +4,14 @@
 //! in the commit order, and a reader's cursor stays valid. A merge takes every small row of an earlier revision,
 //! and no medium one that precedes the last merge. So a member is in the first merged row of a later revision than its own.
 
-use super::batches::{BatchRow, NewRow, ROW_COLUMNS, VerdictCursor};
+use super::batches::{BatchRow, NewRow, ROW_COLUMNS, VerdictCursor, delimit_machine_name};
 use super::{WriteTransaction, Writer};
 use crate::{CampaignError, ResultSetId};
 use futures_util::TryStreamExt;
 use itertools::Itertools;
 use relaysim_scheduler::{AcceptedBatch, EncodedPasses, PassEncoder, ResultSet, decode_record, encode_record};
-use sqlx::AssertSqlSafe;
+use sqlx::{AssertSqlSafe, FromRow, Row};
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::time::Instant;
 
@@ -24,6 +25,8 @@ const MERGED_PASS_COUNT: u64 = 256;
 const MERGED_JSON_BYTES: u64 = 4 << 20;
 /// Medium rows whose JSON arrives faster stay as they are, so that their merges hold the lock for about 5% of the time.
 const MAX_MEDIUM_BYTES_PER_SECOND: f64 = 2e6;
+/// A merged row names up to this many unverified machines. A quarantine decodes the rows that name its machine or none.
+const MAX_LISTED_MACHINE_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct RowSize {
@@ -158,11 +161,16 @@ impl WriteTransaction {
             ),
         ];
         let (mut encoder, mut members, mut seeds) = (PassEncoder::default(), Vec::new(), Vec::new());
+        let mut machines = BTreeSet::<String>::new();
         for (condition, first_revision) in &conditions {
-            let sql = format!("SELECT {ROW_COLUMNS} FROM batches WHERE {condition} ORDER BY revision, first_seed");
-            let query = sqlx::query_as::<_, BatchRow>(AssertSqlSafe(sql)).bind(id.0);
+            let sql = format!(
+                "SELECT {ROW_COLUMNS}, unverified_machine FROM batches WHERE {condition} ORDER BY revision, first_seed"
+            );
+            let query = sqlx::query(AssertSqlSafe(sql)).bind(id.0);
             let mut rows = query.bind(first_revision).bind(self.revision).fetch(&mut *self.connection);
             while let Some(row) = rows.try_next().await? {
+                machines.extend(row.try_get::<Option<String>, _>("unverified_machine")?);
+                let row = BatchRow::from_row(&row)?;
                 let row_seeds = encoder.add_passes(&EncodedPasses(row.verdicts.clone())).unwrap_or_default();
                 // Clients report a damaged row, so it stays as it is.
                 let Ok(cursor) = row.check_seeds(&row_seeds).and_then(|()| row.to_cursor()) else { return Ok(()) };
@@ -176,13 +184,16 @@ impl WriteTransaction {
             let query = sqlx::query(AssertSqlSafe(format!("DELETE FROM batches WHERE {condition}"))).bind(id.0);
             query.bind(first_revision).bind(self.revision).execute(&mut *self.connection).await?;
         }
+        let is_listed = machines.len() <= MAX_LISTED_MACHINE_COUNT && !machines.contains("");
+        let names =
+            if is_listed { machines.iter().map(|name| delimit_machine_name(name)).collect() } else { String::new() };
         self.insert_batch_rows(&[NewRow {
             result_set_id: id,
             seeds: first_seed..=last_seed,
             verdict_count: seeds.len() as u64,
             decoded_bytes: encoder.count_json_bytes(),
             failure: None,
-            unverified_machine: Some(""),
+            unverified_machine: (!machines.is_empty()).then_some(&names),
             totals: Vec::new(),
             verdicts: encoder.encode_passes().0,
             members: encode_members(&members),

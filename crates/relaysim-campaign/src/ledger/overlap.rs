@@ -126,6 +126,8 @@ impl VerdictRange {
                 sum.totals.passes.merge(&decode_record(&batch.verdicts)?);
                 continue;
             }
+            // Decoding takes milliseconds, and the next row is usually ready.
+            tokio::task::yield_now().await;
             let batches = batch.decode_batches(|cursor| revisions.contains(&cursor.revision))?;
             for verdict in batches.iter().flat_map(|(_, verdicts)| verdicts) {
                 if self.seeds.contains(&verdict.seed) {

@@ -87,6 +87,23 @@ async fn passes_of_a_contradicted_machine_run_again() {
 }
 
 #[tokio::test]
+async fn merged_passes_of_a_contradicted_machine_run_again() {
+    for other_machine_count in [0, 3, 40] {
+        let fixture = Fixture::new(LONG_LEASES).await;
+        fixture.submit_seeds(&format!("100..{}", 121 + other_machine_count)).await;
+        let others = (0..other_machine_count).map(|index| format!("faulty-{index}"));
+        for worker in std::iter::repeat_n("faulty".into(), 20).chain(others).chain(["a".into()]) {
+            let id = fixture.acquire_leases(&worker, 1).await[0].id;
+            fixture.send_result(&worker, id, create_pass(id.seed, &worker)).await;
+        }
+        assert_eq!(fixture.count_pass_rows().await, 2);
+        fixture.submit_seeds("0..10").await;
+        fixture.contradict_faulty_worker(10).await;
+        assert!(fixture.acquire_leases("a", 30).await.iter().map(|task| task.id.seed).eq(100..120));
+    }
+}
+
+#[tokio::test]
 async fn excluded_failure_outlasts_its_quarantine_until_a_prune_includes_failures() {
     let fixture = Fixture::new(LONG_LEASES).await;
     let campaign = fixture.submit_seeds("0..11").await;

@@ -11,7 +11,7 @@ fn create_result(seed: u64) -> TaskResult {
 }
 
 impl Fixture {
-    async fn count_pass_rows(&self) -> i64 {
+    pub(super) async fn count_pass_rows(&self) -> i64 {
         let pool = sqlx::AnyPool::connect(&self.url).await.unwrap();
         sqlx::query_scalar("SELECT COUNT(*) FROM batches WHERE failure_kind IS NULL").fetch_one(&pool).await.unwrap()
     }
