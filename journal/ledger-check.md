@@ -61,7 +61,5 @@ The simulation ran about 4,500 seeds with shards. Its profile is flat; the large
 
 - Run `run-peak-load.sh` on idle machines at 50,000 verdicts/s, with all faults on the stack, and time the checker on 10^7 verdicts.
 - Any work of over 5 s within a transaction would still stall the farm on PostgreSQL.
-- Merged rows have no totals. So a submission that overlaps an earlier campaign without containing it decodes all shared passes within its transaction.
-  Time that for 50,000 full-size passes.
-- Repeat [the 100,000 seeds of the simulation](farm-simulation.md#100000-seeds) with all fixes.
-- The checker does not check the turn of a sharded campaign, trials, or the status of a refused request.
+- The checker does not check the turn of a sharded campaign, or the status of a refused request.
+- A list of trials whose end no response shows counts as active for the rest of the history, which weakens `Fairness` between commands.

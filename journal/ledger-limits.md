@@ -72,11 +72,10 @@ SQL inserted the 10^8 passes, as 150,000 rows of 27 kB, beside the totals of a s
 
 ## Open
 
-- Measure the 200 campaigns and the coordinator's memory on a quiet machine, and 1,000 workers again. Profile the prune on PostgreSQL.
-- A local seed needs a fork server for 0.3 ms. 500,000/s needs a generator on several machines.
+- [A later entry](ledger-overlap.md) has the 200 campaigns, the prune on PostgreSQL and overlapping ranges. A local seed now has [a fork server](fork-server.md).
+- 500,000/s needs a generator on several machines.
 - A campaign waits a lease duration for a lost worker, which can hold a failure that it has not uploaded.
-- Merged rows have no totals. A request for a part of an earlier range decodes them within its transaction, which PostgreSQL ends after 5 s.
-  So does any other work of that length, such as a very large snapshot.
+- PostgreSQL ends a transaction after 5 s of other work, such as a very large snapshot.
 - The page of a campaign decodes its failures once: 3 s for 27,000 on the busy machine.
 - A prefetched lease counts as a core, which favours campaigns with long leases.
 - The history ignores campaigns that are active on a farm.

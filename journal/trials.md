@@ -31,4 +31,3 @@ A `relay-chain` failure with 8 faults and runs of 15 ms, on a busy machine; two 
 - Workers share no prefixes between trials, as local runs do. `explain --causality` does not use `TrialExecutor` yet.
 - The list of a killed client runs to its end, and no command shows or cancels it. Resuming one needs a stable idempotency key.
 - The client downloads the bundle of each failing trial in sequence, although its cause is in the result.
-- The checker and the farm's simulation do not know trials.

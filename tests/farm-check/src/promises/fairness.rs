@@ -233,13 +233,13 @@ struct TrialCores {
 impl TrialCores {
     fn new(index: &Index) -> Self {
         let history = &index.evidence.history;
-        let last_pages = history.pages.iter().filter_map(|call| {
-            let response = call.response.as_ref().filter(|response| response.body.is_last)?;
+        let inactive_pages = history.pages.iter().filter_map(|call| {
+            let response = call.response.as_ref().filter(|response| response.body.progress["state"] != "active")?;
             Some((call.get_path().strip_suffix("/verdicts")?, response.index))
         });
         let cancellations = (history.calls.iter())
             .filter_map(|call| Some((call.get_path().strip_suffix("/cancel")?, call.response.as_ref()?.index)));
-        let stop_indexes = last_pages.chain(cancellations).into_grouping_map().min();
+        let stop_indexes = inactive_pages.chain(cancellations).into_grouping_map().min();
         let find_stop = |id: i64| stop_indexes.get(&*format!("/api/campaigns/{id}")).copied().unwrap_or(usize::MAX);
         let (end_indexes, result_sets) = (find_lease_ends(index), index.result_sets.values());
         let leases = result_sets.filter(|set| set.has_trials()).flat_map(|set| &set.grants).map(|grant| {

@@ -116,17 +116,6 @@ const CORRUPTIONS: &[Corruption] = &[
         let call = append_call(evidence, "POST /api/campaigns", (request.body, json!({ "submission": { "id": 0 } })));
         call.request.idempotency_key = request.idempotency_key;
     }),
-    (Trial, |evidence| {
-        let lease = list_leases(evidence).find(|lease| lease.options.verification_rate.is_none()).unwrap();
-        lease.executions.insert(lease.seeds.0[0].0, vec![create_execution(WORKER)]);
-    }),
-    (Trial, |evidence| evidence.trial_lists[0].result_set_id = evidence.campaigns[0].result_set_id),
-    (Durability, |evidence| evidence.trial_lists.iter_mut().for_each(|list| list.verdicts.clear())),
-    (Completeness, |evidence| evidence.trial_lists[0].status["state"] = "stopped".into()),
-    (Completeness, |evidence| {
-        let list = &mut evidence.trial_lists[0];
-        (list.status["state"], list.seeds) = ("finished".into(), 0..=100_000);
-    }),
     (Idempotency, |evidence| _ = evidence.campaigns.pop()),
     (Immutability, |evidence| evidence.campaigns[0].verdicts.swap(0, 1)),
     (Immutability, |evidence| {
@@ -380,17 +369,43 @@ const VALID_EDITS: &[Corruption] = &[
     (Options, |evidence| append_submission_during_lease(evidence, Value::Null)),
 ];
 
+const TRIAL_CORRUPTIONS: &[Corruption] = &[
+    (Trial, |evidence| {
+        let lease = list_leases(evidence).find(|lease| lease.options.verification_rate.is_none()).unwrap();
+        lease.executions.insert(lease.seeds.0[0].0, vec![create_execution(WORKER)]);
+    }),
+    (Trial, |evidence| evidence.trial_lists[0].result_set_id = evidence.campaigns[0].result_set_id),
+    (Durability, |evidence| evidence.trial_lists.iter_mut().for_each(|list| list.verdicts.clear())),
+    (Completeness, |evidence| evidence.trial_lists[0].status["state"] = "stopped".into()),
+    (Completeness, |evidence| {
+        let list = &mut evidence.trial_lists[0];
+        (list.status["state"], list.seeds) = ("finished".into(), 0..=100_000);
+    }),
+];
+
+fn list_unexpected_results(
+    original: &Evidence,
+    edits: &[Corruption],
+    expects_violation: bool,
+) -> Vec<(usize, Promise, Option<String>)> {
+    Vec::from_iter(edits.iter().enumerate().filter_map(|(index, (promise, edit_evidence))| {
+        let mut evidence = original.clone();
+        edit_evidence(&mut evidence);
+        let violation = find_violations(&evidence).unwrap().into_iter().find(|violation| violation.promise == *promise);
+        (violation.is_some() != expects_violation)
+            .then(|| (index, *promise, violation.map(|violation| violation.message)))
+    }))
+}
+
+pub fn assert_trial_corruptions_are_detected(original: &Evidence) {
+    let results = list_unexpected_results(original, TRIAL_CORRUPTIONS, true);
+    assert!(results.is_empty(), "undetected corruptions: {results:#?}");
+}
+
+/// `original` must have no trials: a list whose end no response shows can explain any choice between commands.
 pub fn assert_corruptions_are_detected(original: &Evidence) {
-    let list_unexpected_results = |edits: &[Corruption], expects_violation| {
-        Vec::from_iter(edits.iter().enumerate().filter_map(|(index, (promise, edit_evidence))| {
-            let mut evidence = original.clone();
-            edit_evidence(&mut evidence);
-            let violation =
-                find_violations(&evidence).unwrap().into_iter().find(|violation| violation.promise == *promise);
-            (violation.is_some() != expects_violation).then_some((index, *promise, violation))
-        }))
-    };
-    let results = [list_unexpected_results(CORRUPTIONS, true), list_unexpected_results(VALID_EDITS, false)];
+    let results =
+        [list_unexpected_results(original, CORRUPTIONS, true), list_unexpected_results(original, VALID_EDITS, false)];
     assert!(results.iter().all(Vec::is_empty), "undetected corruptions, and rejected valid edits: {results:#?}");
     // A straggler with a duplicate and 9 failed attempts break no promise at all, apart from having seeds of no campaign.
     // Neither do a check without a reference, and one without replays.

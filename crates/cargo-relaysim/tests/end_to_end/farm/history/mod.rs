@@ -212,8 +212,16 @@ fn embedded_farm_passes_the_check_and_corrupted_evidence_fails_it() {
     let farm = Farm::new(1);
     let mut recorded_farm = RecordedFarm::new(&farm);
     recorded_farm.inject_process_faults();
-    recorded_farm.run_trials();
     corruptions::assert_corruptions_are_detected(&recorded_farm.assert_promises());
+}
+
+#[test]
+fn trials_pass_the_check_and_corrupted_trials_fail_it() {
+    let farm = Farm::new(1);
+    let mut recorded_farm = RecordedFarm::new(&farm);
+    recorded_farm.inject_process_faults();
+    recorded_farm.run_trials();
+    corruptions::assert_trial_corruptions_are_detected(&recorded_farm.assert_promises());
 }
 
 #[test]
