@@ -67,6 +67,8 @@ pub struct BusyHost {
 pub struct HostLoads {
     /// By host.
     pub event_counts: Vec<u64>,
+    /// The values that monitors have received. Shard 0 runs those.
+    pub value_count: u64,
     /// Only in a probe: a source host, a destination host, and the number of deliveries between them.
     pub flows: Vec<(u32, u32, u64)>,
 }

@@ -17,6 +17,10 @@ use relaysim_model::{Fault, FaultKind, HostId, RunSummary, ScheduledFault};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+/// Every shard reads every report of a host's state, so a shard with many active hosts reports them less often.
+const REPORT_INTERVAL_PER_HOST: Duration = Duration::from_millis(2);
+const MAX_REPORT_INTERVAL: Duration = Duration::from_millis(32);
+
 /// Something that happened on `host` in `tick`.
 #[derive(Clone, Copy)]
 pub(crate) struct FaultObservation {
@@ -49,6 +53,8 @@ pub(super) struct ShardState {
     pub(super) lookahead: Duration,
     /// What the shard has observed in the current epoch.
     observations: Vec<FaultObservation>,
+    /// The next periodic report of the states of the hosts is not earlier.
+    report_time: Duration,
     /// The triggers that count only the events of this shard, and at once.
     pub(super) local_triggers: TriggerTable<TriggerAction>,
     /// The tick, the fault's index and `is_end` of each transition. `None` if every shard applies the same ones.
@@ -132,7 +138,7 @@ impl FaultInjector {
             TriggerAction::StartBurst { .. } => false,
         });
         let transition_log = faults.iter().any(is_local).then(Vec::new);
-        self.shard = Some(ShardState { lookahead, observations: Vec::new(), local_triggers, transition_log });
+        self.shard = Some(ShardState { lookahead, observations: Vec::new(), report_time: Duration::ZERO, local_triggers, transition_log });
         context.network.packet_observer.enter_shard();
     }
 
@@ -170,14 +176,31 @@ impl FaultInjector {
         observations: &mut Vec<FaultObservation>,
     ) {
         let shard = self.shard.as_mut().expect("the process is a shard");
-        while let Some((host, latest_peer)) = context.network.packet_observer.pop_active_host() {
-            let observable_types = context.get_topology().find_observable_types(host);
-            if context.network.packet_observer.replace_reported_state(host, latest_peer, observable_types) {
+        for observation @ FaultObservation { tick, host, kind } in shard.observations.drain(..) {
+            // A burst starts on the path of the host's latest packet, which is often one that the same poll has sent.
+            if let ObservationKind::TriggerEvent(_) | ObservationKind::EdgeHit { is_last: true, .. } = kind
+                && let Some(latest_peer) = context.network.packet_observer.find_unreported_peer(host)
+                && !crate::shard::knob(64)
+            {
+                let observable_types = context.get_topology().find_observable_types(host);
                 let kind = ObservationKind::HostState { latest_peer, observable_types };
-                shard.add_observation(context.timeline, host, kind);
+                observations.push(FaultObservation { tick, host, kind });
             }
+            observations.push(observation);
         }
-        std::mem::swap(&mut shard.observations, observations);
+        if context.get_current_time() >= shard.report_time || crate::shard::knob(32) {
+            let mut host_count = 0;
+            while let Some((host, latest_peer)) = context.network.packet_observer.pop_active_host() {
+                let observable_types = context.get_topology().find_observable_types(host);
+                if context.network.packet_observer.replace_reported_state(host, latest_peer, observable_types) {
+                    let kind = ObservationKind::HostState { latest_peer, observable_types };
+                    shard.add_observation(context.timeline, host, kind);
+                }
+                host_count += 1;
+            }
+            shard.report_time = context.get_current_time() + (REPORT_INTERVAL_PER_HOST * host_count).min(MAX_REPORT_INTERVAL);
+        }
+        observations.append(&mut shard.observations);
     }
 
     /// Reacts to the observations of all shards in one epoch, which are sorted by tick. Call it on the side heap.

@@ -141,6 +141,12 @@ impl PacketObserver {
         Some((host, *latest_peer))
     }
 
+    /// Returns the destination of the latest packet of `host`, if [`Self::pop_active_host`] has yet to return it.
+    pub(crate) fn find_unreported_peer(&self, host: HostId) -> Option<HostId> {
+        let &(latest_peer, is_active) = self.shard.as_ref()?.senders.get(host.0 as usize)?;
+        is_active.then_some(latest_peer)
+    }
+
     /// Returns whether the state differs from that of the previous call for `host`.
     pub(crate) fn replace_reported_state(&mut self, host: HostId, latest_peer: HostId, observable_types: u8) -> bool {
         let (shard, state) = (self.shard.as_mut().expect("the host was active"), (latest_peer, observable_types));

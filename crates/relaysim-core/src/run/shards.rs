@@ -12,6 +12,7 @@ use std::time::Duration;
 /// Returns true in each shard, and false in the supervisor once it has recorded the summary of the run.
 pub(super) fn start_shards(options: &ShardOptions, timeout: Duration) -> bool {
     let &ShardOptions { runtime, count: shard_count, is_probe, .. } = options;
+    crate::shard::KNOBS.store(options.assignment.as_ref().map_or(0, |a| a.lookahead_ns % 10000), std::sync::atomic::Ordering::Relaxed);
     let hooks = with_world(|world| world.hooks);
     let assignment = hooks.call_on_side_heap(|| with_world(|world| plan_shards(world, options)));
     let assignment = assignment.unwrap_or_else(|message| end_run(RunResult::UsageError(message)));
@@ -131,13 +132,19 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
     if current_tick == world.stop_tick {
         world.start_pending_branch(timeout_tick);
     }
-    if world.hosts.running_client_count == 0 && get_shard(&mut world.shard).is_leading() {
+    if world.hosts.running_client_count == 0 && get_shard(&mut world.shard).is_leading {
         world.with_side_heap(|world| get_shard(&mut world.shard).start_following(current_tick));
     }
     loop {
-        let (next_tick, last_tick) = (world.find_next_tick(), get_shard(&mut world.shard).get_last_tick());
-        if next_tick.min(world.stop_tick) <= last_tick && current_tick < world.stop_tick {
-            world.dispatch_next_tick(last_tick.min(world.stop_tick).min(world.get_limit_tick()));
+        let (next_tick, last_tick) = (world.find_next_tick(), get_shard(&mut world.shard).epochs.get_last_tick());
+        let target_tick = next_tick.min(world.stop_tick);
+        if target_tick <= last_tick
+            && current_tick < world.stop_tick
+            && let limit_tick = world.with_side_heap(|world| get_shard(&mut world.shard).wait_for_tick(target_tick))
+            && limit_tick >= target_tick
+        {
+            if !crate::shard::knob(4) { get_shard(&mut world.shard).extend_run(target_tick); }
+            world.dispatch_next_tick(limit_tick.min(world.stop_tick).min(world.get_limit_tick()));
             if next_tick != u64::MAX {
                 get_shard(&mut world.shard).busy_tick = world.timeline.clock.get_current_tick();
             }
@@ -158,10 +165,10 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
                 return Some(stop_shard(world, Some(Stall::Timeout(timeout))));
             }
             RoundOutcome::Continue(next_tick) => start_round(world, next_tick),
-            RoundOutcome::Pass => {
+            RoundOutcome::Pass(end_tick) => {
                 // No event is left before that tick, but the check of a cancelled timer can be.
-                while world.timeline.clock.get_current_tick() < last_tick {
-                    world.dispatch_next_tick(last_tick);
+                while world.timeline.clock.get_current_tick() < end_tick {
+                    world.dispatch_next_tick(end_tick);
                 }
                 return Some(RunResult::Passed);
             }

@@ -24,6 +24,8 @@ pub(crate) struct Assignment {
 pub(crate) struct HostGrouping<F> {
     pub(crate) shard_count: usize,
     pub(crate) resolution_ns: u64,
+    /// By host, the lowest index of a host whose name differs only in digits.
+    pub(crate) host_roles: Vec<u32>,
     /// Returns a group number per host, from 0 in the order of the groups' first hosts, such that no packet between two
     /// groups takes fewer ticks than its argument.
     pub(crate) group_hosts: F,
@@ -82,7 +84,7 @@ impl<F: Fn(u64) -> Vec<u32>> HostGrouping<F> {
     }
 
     fn assign_in_order(&self, host_count: usize) -> Assignment {
-        let loads = HostLoads { event_counts: vec![1; host_count], flows: Vec::new() };
+        let loads = HostLoads { event_counts: vec![1; host_count], ..HostLoads::default() };
         let (host_groups, lookahead) = self.select_groups(&loads.event_counts, 0);
         Assignment { host_shards: self.assign_groups(&host_groups, &loads), lookahead }
     }
@@ -123,9 +125,16 @@ impl<F: Fn(u64) -> Vec<u32>> HostGrouping<F> {
             let mut groups = Vec::from_iter((0..weights.len()).filter(|&group| has_traffic[group] == is_active));
             groups.sort_by_key(|&group| Reverse(weights[group]));
             let mut shard_weights = vec![0; self.shard_count];
+            shard_weights[0] = if is_active && !super::knob(128) { loads.value_count } else { 0 };
+            let mut role_weights = std::collections::BTreeMap::<u32, Vec<u64>>::new();
+            let mut first_hosts = vec![0; weights.len()];
+            (0..host_groups.len()).rev().for_each(|host| first_hosts[host_groups[host] as usize] = host);
+            let factor = if !is_active { 0 } else if super::knob(256) { 1 } else if super::knob(512) { 4 } else { 0 };
             for group in groups {
-                let shard = (0..self.shard_count).min_by_key(|&shard| shard_weights[shard]).expect("a shard exists");
+                let role = role_weights.entry(self.host_roles[first_hosts[group]]).or_insert_with(|| vec![0; self.shard_count]);
+                let shard = (0..self.shard_count).min_by_key(|&shard| 4 * shard_weights[shard] + factor * role[shard]).expect("a shard exists");
                 shard_weights[shard] += weights[group];
+                role[shard] += weights[group];
                 group_shards[group] = shard as u8;
             }
         }
@@ -144,12 +153,12 @@ mod tests {
                 [(site_latency, 1), (700, 4), (u64::MAX, 8)].iter().find(|&&(max, _)| lookahead <= max).unwrap().1;
             (0..8).map(|host| host / group_size).collect()
         };
-        HostGrouping { shard_count, resolution_ns: 10_000, group_hosts }
+        HostGrouping { shard_count, resolution_ns: 10_000, host_roles: vec![0; 8], group_hosts }
     }
 
     fn create_loads(event_counts: [u64; 8], flows: &[(u32, u32)]) -> HostLoads {
         let flows = flows.iter().map(|&(source, destination)| (source, destination, 1)).collect();
-        HostLoads { event_counts: event_counts.map(|count| count * 10_000).into(), flows }
+        HostLoads { event_counts: event_counts.map(|count| count * 10_000).into(), value_count: 0, flows }
     }
 
     #[test]

@@ -5,47 +5,40 @@
 //! every shard of a pass ends at the same tick, and the checks of a pass see the state that one shard would have.
 
 use super::Shard;
+use relaysim_model::ShardPhase;
 
 impl Shard {
-    #[inline]
-    pub(crate) fn is_leading(&self) -> bool {
-        self.follower_tick.is_none()
-    }
-
-    /// Returns the last tick that the shard may run in this round.
-    #[inline]
-    pub(crate) fn get_last_tick(&self) -> u64 {
-        self.follower_tick.unwrap_or_else(|| self.epochs.get_last_tick())
+    /// Returns the last tick to which the clock may advance, in order to reach `tick` of this round. It is earlier than
+    /// `tick` only if the run ends there. Call it on the side heap.
+    pub(crate) fn wait_for_tick(&self, tick: u64) -> u64 {
+        if super::knob(4) && !self.is_leading { return self.exchange.wait_for_tick(self.epochs.get_last_tick(), ShardPhase::Computing); }
+        if self.is_leading { self.epochs.get_last_tick() } else { self.exchange.wait_for_tick(tick, ShardPhase::Computing) }
     }
 
     /// Call it on the side heap, at the end of `tick`, in which the shard's last client has returned.
     pub(crate) fn start_following(&mut self, tick: u64) {
         self.stop_leading(tick);
-        self.follower_tick = Some(tick);
-        self.update_follower_tick();
+        self.is_leading = false;
     }
 
     /// If the shard is a leader, its clients are running at the start of `tick`.
-    pub(super) fn extend_run(&self, tick: u64) {
-        if self.is_leading() {
+    pub(crate) fn extend_run(&self, tick: u64) {
+        if self.is_leading {
             self.exchange.publish_run_extent(tick, false);
         }
     }
 
     /// As [`Self::extend_run`], for the last time.
     pub(super) fn stop_leading(&self, tick: u64) {
-        if self.is_leading() {
+        if self.is_leading {
             self.exchange.publish_run_extent(tick, true);
         }
     }
 
-    pub(super) fn update_follower_tick(&mut self) {
-        self.follower_tick = self.follower_tick.map(|_| self.exchange.wait_for_tick(self.epochs.get_last_tick()));
-    }
-
-    /// Whether no leader goes beyond the round that has finished.
-    pub(super) fn is_last_round(&self) -> bool {
+    /// Returns the last tick of the run, if no leader goes beyond the round that has finished.
+    pub(super) fn find_end_tick(&self) -> Option<u64> {
         let next_tick = self.epochs.get_last_tick() + 1;
-        !self.is_leading() && self.exchange.wait_for_tick(next_tick) < next_tick
+        let last_tick = (!self.is_leading).then(|| self.exchange.wait_for_tick(next_tick, ShardPhase::Exchanging));
+        last_tick.filter(|&tick| tick < next_tick)
     }
 }

@@ -28,7 +28,7 @@ pub(crate) struct EpochSchedule {
 impl EpochSchedule {
     /// No packet reaches another shard in fewer than `lookahead` ticks, which must be positive.
     pub(super) fn new(lookahead: u64) -> Self {
-        let epoch_length = (lookahead / MIN_DELAY).max(1);
+        let epoch_length = (lookahead / if super::knob(1024) { 3 } else if super::knob(2048) { 2 } else { MIN_DELAY }).max(1);
         let delay = lookahead / epoch_length;
         let mut rounds = VecDeque::with_capacity(delay as usize);
         rounds.push_back(Round { epoch: 0, arrival_tick: u64::MAX });

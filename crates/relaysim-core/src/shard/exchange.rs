@@ -4,6 +4,9 @@
 //! `r - delay`, before which each had read the batches of round `r - 2 * delay`. So a writer never waits for space, and
 //! the pages in use are only those of the largest round.
 //!
+//! A round is short, so its cost is that of moving cache lines between cores. The header of an arena is therefore also the
+//! flag that publishes it, and a shard prefetches each line before it needs it. journal/shard-rounds.md has the gains.
+//!
 //! A shard that sleeps is woken only when another is about to wait or end, or has run a whole lookahead. With few cores,
 //! each shard therefore runs as far as it can between two switches.
 //!
@@ -15,6 +18,8 @@ use crate::fault::FaultObservation;
 use crate::network::Network;
 use crate::timeline::Timeline;
 use relaysim_model::{ShardCount, ShardPhase};
+use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_line, prefetch_line_for_write};
+use std::cell::Cell;
 use std::mem::MaybeUninit;
 
 /// Two cache lines, because the processor fetches them in pairs.
@@ -22,21 +27,20 @@ const STATUS_SIZE: usize = 128;
 const STATUS_TABLE_SIZE: usize = 1 << 16;
 /// The table has a word per shard: 0, `FOLLOWER`, or the round for which it sleeps as `encode_round` returns it.
 const SLEEPER_TABLE_OFFSET: usize = ShardCount::MAX.get() * STATUS_SIZE;
-const BATCH_ALIGNMENT: usize = 64;
+/// The table has a byte per shard, which is 1 once that has ended.
+const END_TABLE_OFFSET: usize = SLEEPER_TABLE_OFFSET + ShardCount::MAX.get() * size_of::<u32>();
+const BATCH_ALIGNMENT: usize = CACHE_LINE_SIZE;
+/// The most bytes that are prefetched at the start of a batch, and of the shard's own arena.
+const READ_PREFETCH_SIZE: usize = 512;
+const WRITE_PREFETCH_SIZE: usize = 2048;
 const MAX_ARENA_SIZE: usize = 1 << 30;
-/// The `published_count` of a shard that has ended.
-const ENDED: u64 = u64::MAX;
 /// The sleeper's word of a shard in [`Exchange::wait_for_tick`].
 const FOLLOWER: u32 = 2;
 
-const _: () = assert!(SLEEPER_TABLE_OFFSET + ShardCount::MAX.get() * size_of::<u32>() <= STATUS_TABLE_SIZE);
+const _: () = assert!(END_TABLE_OFFSET + ShardCount::MAX.get() <= STATUS_TABLE_SIZE);
 
 #[repr(C)]
 struct Status {
-    /// The number of rounds whose batches are complete, or `ENDED`.
-    published_count: u64,
-    /// The last value of `published_count` before `ENDED`.
-    final_count: u64,
     /// Twice a tick that the run reaches unless it fails, plus 1 if the shard will not raise that tick.
     run_extent: u64,
     /// While the shard sleeps as a `FOLLOWER`: the argument of its [`Exchange::wait_for_tick`].
@@ -55,7 +59,14 @@ pub(super) struct RoundHeader {
     pub(super) value_size: u32,
 }
 
-/// An arena starts with a [`RoundHeader`], followed by the end offset of each batch as a `u32`.
+/// The start of an arena. The end offset of each batch follows it, as a `u32`.
+#[repr(C)]
+struct ArenaHeader {
+    /// One more than the latest round whose batches this arena has had in full.
+    published_count: u64,
+    round: RoundHeader,
+}
+
 pub(super) struct Exchange {
     runtime: &'static dyn ShardRuntime,
     memory: SharedMemory,
@@ -66,6 +77,10 @@ pub(super) struct Exchange {
     published_count: u64,
     /// By shard, a lower bound of the rounds that it has published.
     known_counts: Vec<u64>,
+    /// The bytes that the previous round has written.
+    previous_size: usize,
+    /// A tick that a leader has published.
+    known_extent: Cell<u64>,
 }
 
 /// Keeps earlier loads and stores before later stores, and earlier loads before later loads.
@@ -108,9 +123,9 @@ impl Exchange {
         let arena_size = ((memory.size - STATUS_TABLE_SIZE) / (shard_count * arena_count as usize)).min(MAX_ARENA_SIZE);
         // An odd number of lines keeps the starts of the arenas in different cache sets.
         let arena_size = ((arena_size / STATUS_SIZE - 1) | 1) * STATUS_SIZE;
-        let header_size = (size_of::<RoundHeader>() + shard_count * size_of::<u32>()).next_multiple_of(BATCH_ALIGNMENT);
+        let header_size = (size_of::<ArenaHeader>() + shard_count * size_of::<u32>()).next_multiple_of(BATCH_ALIGNMENT);
         let known_counts = vec![0; shard_count];
-        Self { runtime, memory, index, arena_count, arena_size, header_size, published_count: 0, known_counts }
+        Self { runtime, memory, index, arena_count, arena_size, header_size, published_count: 0, known_counts, previous_size: 0, known_extent: Cell::new(0) }
     }
 
     pub(super) fn get_shard_count(&self) -> usize {
@@ -135,7 +150,7 @@ impl Exchange {
     }
 
     fn locate_end_offset(arena: *mut u8, destination: usize) -> *mut u32 {
-        arena.wrapping_add(size_of::<RoundHeader>()).cast::<u32>().wrapping_add(destination)
+        arena.wrapping_add(size_of::<ArenaHeader>()).cast::<u32>().wrapping_add(destination)
     }
 
     /// Calls `write_batch` for each other shard, with the free space. It returns the length that it has initialized.
@@ -149,7 +164,8 @@ impl Exchange {
         mut write_batch: impl FnMut(usize, &mut [MaybeUninit<u8>]) -> Option<usize>,
     ) -> Option<()> {
         let (arena, mut offset) = (self.locate_arena(self.index, self.published_count), self.header_size);
-        for destination in 0..self.get_shard_count() {
+        let mut end_offsets = [MaybeUninit::<u32>::uninit(); ShardCount::MAX.get()];
+        for (destination, end_offset) in end_offsets[..self.get_shard_count()].iter_mut().enumerate() {
             // SAFETY: the range is inside the arena, which no other shard reads until it is published.
             unsafe {
                 let space = std::slice::from_raw_parts_mut(arena.add(offset).cast(), self.arena_size - offset);
@@ -166,46 +182,56 @@ impl Exchange {
                 };
                 offset += length.next_multiple_of(BATCH_ALIGNMENT);
                 assert!(offset <= self.arena_size, "a batch ends at {offset}, beyond its arena");
-                Self::locate_end_offset(arena, destination).write(offset as u32);
             }
+            end_offset.write(offset as u32);
         }
+        // A waiting shard takes the header's line after each write, so all are together.
+        // SAFETY: the header has room for the offsets, which are initialized.
+        unsafe { Self::locate_end_offset(arena, 0).copy_from(end_offsets.as_ptr().cast(), self.get_shard_count()) };
+        self.previous_size = offset;
         Some(())
     }
 
     /// Completes the round of the latest [`Self::write_batches`].
     pub(super) fn publish_round(&mut self, header: RoundHeader) {
-        // SAFETY: no other shard reads the arena until it is published.
-        unsafe { self.locate_arena(self.index, self.published_count).cast::<RoundHeader>().write(header) };
+        let arena = self.locate_arena(self.index, self.published_count).cast::<ArenaHeader>();
         self.published_count += 1;
-        self.store_published_count(self.published_count);
+        self.known_counts[self.index] = self.published_count;
+        // SAFETY: other shards read only `published_count` until it has changed.
+        unsafe {
+            (&raw mut (*arena).round).write(header);
+            order_accesses();
+            (&raw mut (*arena).published_count).write_volatile(self.published_count);
+        }
+        // Without a fence this can miss a new sleeper, which the next wait or the end of this shard then wakes.
         if self.published_count.is_multiple_of(self.arena_count / 2) {
+            if super::knob(8) { order_all_accesses(); }
             self.wake_sleepers();
         }
     }
 
     /// Tells the other shards that no further round follows.
     pub(super) fn publish_end(&self) {
-        // SAFETY: only this shard writes its status.
-        unsafe { (&raw mut (*self.locate_status(self.index)).final_count).write_volatile(self.published_count) };
-        self.store_published_count(ENDED);
+        order_accesses();
+        // SAFETY: only this shard writes its byte.
+        unsafe { self.memory.start.add(END_TABLE_OFFSET + self.index).write_volatile(1) };
+        order_all_accesses();
         self.wake_sleepers();
     }
 
-    fn store_published_count(&self, count: u64) {
-        order_accesses();
-        // SAFETY: only this shard writes its status.
-        unsafe { (&raw mut (*self.locate_status(self.index)).published_count).write_volatile(count) };
+    fn has_ended(&self, shard: usize) -> bool {
+        // SAFETY: the table is mapped.
+        unsafe { self.memory.start.add(END_TABLE_OFFSET + shard).read_volatile() != 0 }
     }
 
-    fn read_published_count(&self, shard: usize) -> u64 {
-        // SAFETY: the status is mapped, and its words are aligned.
-        unsafe { (&raw const (*self.locate_status(shard)).published_count).read_volatile() }
+    fn has_published(&self, shard: usize, round: u64) -> bool {
+        // SAFETY: the header is mapped and aligned, and its first word only grows.
+        self.known_counts[shard] > round || unsafe { self.locate_arena(shard, round).cast::<u64>().read_volatile() } > round
     }
 
     /// Whether every shard has published `round` or ended.
     fn is_round_ready(&self, round: u64) -> bool {
-        (self.known_counts.iter().zip(0..))
-            .all(|(&count, shard)| count > round || self.read_published_count(shard) > round)
+        (0..self.get_shard_count()).all(|shard| self.has_published(shard, round) || self.has_ended(shard))
     }
 
     fn locate_sleeper(&self, shard: usize) -> *mut u32 {
@@ -214,7 +240,6 @@ impl Exchange {
 
     /// Wakes each shard whose round is ready.
     fn wake_sleepers(&self) {
-        order_all_accesses();
         for shard in 0..self.get_shard_count() {
             let address = self.locate_sleeper(shard);
             // SAFETY: the word is mapped and aligned. A sleeper checks its round again after each wake.
@@ -236,8 +261,9 @@ impl Exchange {
     }
 
     #[cold]
-    fn wait_until_ready(&self, word: u32, is_ready: &dyn Fn() -> bool) {
+    fn wait_until_ready(&self, word: u32, next_phase: ShardPhase, is_ready: &dyn Fn() -> bool) {
         self.runtime.set_phase(ShardPhase::Waiting);
+        order_all_accesses();
         self.wake_sleepers();
         self.runtime.spin_until(is_ready);
         let address = self.locate_sleeper(self.index);
@@ -251,7 +277,7 @@ impl Exchange {
             // SAFETY: as above.
             unsafe { address.write_volatile(0) };
         }
-        self.runtime.set_phase(ShardPhase::Exchanging);
+        self.runtime.set_phase(next_phase);
     }
 
     fn read_run_extent(&self, shard: usize) -> u64 {
@@ -273,9 +299,13 @@ impl Exchange {
 
     /// Returns the lesser of `tick` and the last tick that any shard will publish, if that is known.
     fn find_last_tick(&self, tick: u64) -> Option<u64> {
+        if self.known_extent.get() >= tick {
+            return Some(tick);
+        }
         let mut last_tick = Some(0);
         for extent in (0..self.get_shard_count()).map(|shard| self.read_run_extent(shard)) {
             if extent >> 1 >= tick {
+                self.known_extent.set(extent >> 1);
                 return Some(tick);
             }
             last_tick = last_tick.filter(|_| extent & 1 == 1).map(|last_tick| last_tick.max(extent >> 1));
@@ -283,33 +313,58 @@ impl Exchange {
         last_tick
     }
 
-    /// Waits for the result of [`Self::find_last_tick`], which does not depend on timing.
-    pub(super) fn wait_for_tick(&self, tick: u64) -> u64 {
+    /// Waits for the result of [`Self::find_last_tick`], which does not depend on timing. `phase` continues after a wait.
+    pub(super) fn wait_for_tick(&self, tick: u64, phase: ShardPhase) -> u64 {
         self.find_last_tick(tick).unwrap_or_else(|| {
             // SAFETY: only this shard writes its status.
             unsafe { (&raw mut (*self.locate_status(self.index)).awaited_tick).write_volatile(tick) };
             order_accesses();
-            self.wait_until_ready(FOLLOWER, &|| self.find_last_tick(tick).is_some());
+            self.wait_until_ready(FOLLOWER, phase, &|| self.find_last_tick(tick).is_some());
             self.find_last_tick(tick).expect("an extent only grows")
         })
     }
 
-    /// Waits until every shard has published `round` or ended. Returns whether all have published it.
-    pub(super) fn wait_for_round(&mut self, round: u64) -> bool {
-        if !self.is_round_ready(round) {
-            self.wait_until_ready(encode_round(round), &|| self.is_round_ready(round));
+    /// Prefetches the headers of `round`, and the lines that this shard will probably write next.
+    pub(super) fn prefetch_round(&self, round: Option<u64>) {
+        let arena = self.locate_arena(self.index, self.published_count);
+        if !super::knob(1) {
+        for offset in (self.header_size..self.previous_size.min(WRITE_PREFETCH_SIZE) + 2 * CACHE_LINE_SIZE).step_by(CACHE_LINE_SIZE) {
+            prefetch_line_for_write(arena.wrapping_add(offset));
         }
-        for shard in 0..self.get_shard_count() {
-            if self.known_counts[shard] <= round {
-                let count = self.read_published_count(shard);
-                order_accesses();
-                // SAFETY: the status is mapped, and a shard writes the word before `ENDED`.
-                let read_final_count =
-                    || unsafe { (&raw const (*self.locate_status(shard)).final_count).read_volatile() };
-                self.known_counts[shard] = if count == ENDED { read_final_count() } else { count };
+        }
+        for (source, round) in (0..self.get_shard_count()).filter_map(|source| Some((source, round.filter(|_| !super::knob(2))?))) {
+            prefetch_line(self.locate_arena(source, round));
+        }
+    }
+
+    /// Records which shards have published `round`, and prefetches their batches. Returns whether all have.
+    pub(super) fn poll_round(&mut self, round: u64) -> bool {
+        let mut is_complete = true;
+        for source in 0..self.get_shard_count() {
+            if self.known_counts[source] > round {
+                continue;
+            }
+            if !self.has_published(source, round) {
+                is_complete = false;
+                continue;
+            }
+            order_accesses();
+            self.known_counts[source] = round + 1;
+            for destination in [source, self.index].into_iter().filter(|_| !super::knob(2)) {
+                let batch = self.read_arena(source, round, destination).1;
+                batch[..batch.len().min(READ_PREFETCH_SIZE)].chunks(CACHE_LINE_SIZE).for_each(|line| prefetch_line(line.as_ptr()));
             }
         }
-        self.known_counts.iter().all(|&count| count > round)
+        is_complete
+    }
+
+    /// Waits until every shard has published `round` or ended. Returns whether all have published it.
+    pub(super) fn wait_for_round(&mut self, round: u64) -> bool {
+        self.poll_round(round) || {
+            self.wait_until_ready(encode_round(round), ShardPhase::Exchanging, &|| self.is_round_ready(round));
+            order_accesses();
+            self.poll_round(round)
+        }
     }
 
     /// Returns what `source` has written for `destination` in the round for which [`Self::wait_for_round`] last returned true.
@@ -322,7 +377,7 @@ impl Exchange {
             let read_end_offset = |destination| Self::locate_end_offset(arena, destination).read() as usize;
             let start = destination.checked_sub(1).map_or(self.header_size, read_end_offset);
             let batch = std::slice::from_raw_parts(arena.add(start), read_end_offset(destination) - start);
-            (arena.cast::<RoundHeader>().read(), batch)
+            ((&raw const (*arena.cast::<ArenaHeader>()).round).read(), batch)
         }
     }
 

@@ -35,12 +35,16 @@ use relaysim_model::{
 /// The supervisor holds the output of all shards until each has sent a message, and each message wakes it.
 const ROUNDS_PER_MESSAGE: u64 = 2048;
 
+pub(crate) static KNOBS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
+#[inline(always)]
+pub(crate) fn knob(mask: u64) -> bool { KNOBS.load(std::sync::atomic::Ordering::Relaxed) & mask != 0 }
+
 /// What the headers of a round say about the run.
 pub(crate) enum RoundOutcome {
     /// No shard has an event before this tick.
     Continue(u64),
     /// Every client has returned, and every shard has finished the round of that tick.
-    Pass,
+    Pass(u64),
     /// A shard has ended.
     Stop,
     /// No shard has a pending event.
@@ -62,8 +66,8 @@ pub(crate) struct Shard {
     definition_counts: [usize; 2],
     /// The latest tick that started while an event was pending.
     pub(crate) busy_tick: u64,
-    /// `None` while the shard has a running client. Otherwise the last tick of the round that is part of the run.
-    follower_tick: Option<u64>,
+    /// Whether the shard has a running client.
+    pub(crate) is_leading: bool,
     /// The task of the last of `waiting_panics`.
     pub(crate) panicking_task: Option<crate::task_key::TaskKey>,
     pub(crate) waiting_panics: Vec<(u64, Option<relaysim_model::Failure>)>,
@@ -109,7 +113,7 @@ impl Shard {
             set_up_event_count: view.timeline.trace.event_count(),
             definition_counts: view.count_definitions(),
             busy_tick: 0,
-            follower_tick: None,
+            is_leading: true,
             panicking_task: None,
             waiting_panics: Vec::new(),
             end_reason: None,
@@ -168,6 +172,9 @@ impl Shard {
         next_tick: u64,
     ) -> Result<(), String> {
         self.runtime.set_phase(ShardPhase::Exchanging);
+        if let Some(round) = self.get_next_imported_round().filter(|_| !knob(2)) {
+            self.exchange.poll_round(round);
+        }
         let first_cause = self.fault_observations.iter().find(|observation| observation.can_start_fault());
         let mut arrival_tick =
             first_cause.map_or(u64::MAX, |observation| observation.tick + self.lookahead).min(value_tick);
@@ -195,18 +202,24 @@ impl Shard {
         self.exchange.get_published_count().checked_sub(self.epochs.get_delay())
     }
 
+    fn get_next_imported_round(&self) -> Option<u64> {
+        (self.exchange.get_published_count() + 1).checked_sub(self.epochs.get_delay())
+    }
+
     /// Waits for the batches that the next round imports or, after the last round, for those of that one. Call it on the
     /// side heap.
     pub(crate) fn wait_for_outcome(&mut self, is_timeout: bool) -> RoundOutcome {
-        let has_passed = self.is_last_round();
-        let last_round = (has_passed || is_timeout).then(|| self.exchange.get_published_count() - 1);
+        let end_tick = self.find_end_tick();
+        let last_round = (end_tick.is_some() || is_timeout).then(|| self.exchange.get_published_count() - 1);
         let Some(round) = last_round.or(self.get_imported_round()) else { return RoundOutcome::Continue(0) };
         if !self.exchange.wait_for_round(round) {
             return RoundOutcome::Stop;
         }
+        if let Some(tick) = end_tick {
+            return RoundOutcome::Pass(tick);
+        }
         let headers = (0..self.exchange.get_shard_count()).map(|source| self.exchange.read_header(source, round));
         match headers.clone().fold(u64::MAX, |tick, header| header.next_tick.min(tick)) {
-            _ if has_passed => RoundOutcome::Pass,
             _ if self.probe_limit.is_some_and(|limit| limit.is_reached(headers)) => RoundOutcome::Stop,
             u64::MAX => RoundOutcome::Deadlock,
             next_tick => RoundOutcome::Continue(next_tick),
@@ -219,7 +232,6 @@ impl Shard {
     pub(crate) fn start_round(&mut self, next_tick: u64, commit_observation: impl FnMut(ShardObservation)) {
         self.history.commit_ticks(self.epochs.start_round(next_tick)).for_each(commit_observation);
         self.extend_run(self.epochs.get_first_tick());
-        self.update_follower_tick();
     }
 
     /// Lets the supervisor write the output of the committed ticks, in every few rounds. Call it on the side heap.
@@ -232,6 +244,7 @@ impl Shard {
     /// Imports the batches of the round that has started. Call it on the side stack.
     pub(crate) fn import_batches(&self, timeline: &mut Timeline, network: &mut Network) {
         self.get_imported_round().inspect(|&round| self.exchange.import_packets(round, timeline, network));
+        self.exchange.prefetch_round(self.get_next_imported_round());
         self.runtime.set_phase(ShardPhase::Computing);
     }
 

@@ -34,6 +34,7 @@ impl ShardMerger {
         for ending in self.shards.iter().map(|record| record.get_ending()) {
             sum.event_counts.resize(ending.loads.event_counts.len(), 0);
             sum.event_counts.iter_mut().zip(&ending.loads.event_counts).for_each(|(sum, count)| *sum += count);
+            sum.value_count += ending.loads.value_count;
             sum.flows.extend(&ending.loads.flows);
             tick_count = tick_count.max(ending.tick);
         }

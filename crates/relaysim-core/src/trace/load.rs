@@ -8,13 +8,14 @@ pub(crate) struct LoadCounter {
     event_counts: Vec<u64>,
     /// The source and the destination of each delivery. `None` selects a sample of one event per block.
     deliveries: Option<Vec<(u32, u32)>>,
+    value_count: u64,
     block_count: usize,
 }
 
 impl LoadCounter {
     /// Unless it `is_exact`, the counter allocates nothing later.
     pub(crate) fn new(host_count: usize, is_exact: bool) -> Self {
-        Self { event_counts: vec![0; host_count], deliveries: is_exact.then(Vec::new), block_count: 0 }
+        Self { event_counts: vec![0; host_count], deliveries: is_exact.then(Vec::new), value_count: 0, block_count: 0 }
     }
 
     pub(super) fn count_block(&mut self, block: &[[u64; 4]]) {
@@ -25,6 +26,7 @@ impl LoadCounter {
             None => (&block[self.block_count % block.len()..][..1], BLOCK_LENGTH),
         };
         for event in records.iter().filter_map(|&record| TraceRecord(record).decode()) {
+            self.value_count += weight * u64::from(matches!(event.kind, EventKind::MonitorReceive { .. }));
             let Some(count) = self.event_counts.get_mut(event.host.0 as usize) else { continue };
             *count += weight;
             if let (EventKind::Delivery { source_host, .. }, Some(deliveries)) = (event.kind, &mut self.deliveries) {
@@ -38,6 +40,6 @@ impl LoadCounter {
         deliveries.retain(|&(source, _)| (source as usize) < self.event_counts.len());
         deliveries.sort_unstable();
         let flows = deliveries.chunk_by(|a, b| a == b).map(|flow| (flow[0].0, flow[0].1, flow.len() as u64));
-        HostLoads { event_counts: self.event_counts.clone(), flows: flows.collect() }
+        HostLoads { event_counts: self.event_counts.clone(), value_count: self.value_count, flows: flows.collect() }
     }
 }

@@ -12,7 +12,10 @@ const BUSY_HOST_COUNT: usize = 5;
 impl World {
     fn create_grouping(&self, options: &ShardOptions) -> HostGrouping<impl Fn(u64) -> Vec<u32>> {
         let (Self { timeline, network, .. }, faults) = (self, self.faults.list_faults());
+        let mut roles = std::collections::BTreeMap::new();
+        let hosts = self.hosts.iter().zip(0..);
         HostGrouping {
+            host_roles: hosts.map(|(host, index)| *roles.entry(host.name.replace(char::is_numeric, "")).or_insert(index)).collect(),
             shard_count: options.count.get(),
             resolution_ns: timeline.clock.resolution_ns,
             group_hosts: move |lookahead| network.group_hosts(timeline, &faults, lookahead),
