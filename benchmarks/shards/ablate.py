@@ -12,14 +12,14 @@ def build(d,args):
     assert vs,r.stderr[-1500:]
 t=time.time(); r=sh('CARGO_PROFILE_DEV_DEBUG=false cargo build --locked -p cargo-relaysim'); assert r.returncode==0,r.stderr[-1500:]
 list(ThreadPoolExecutor(3).map(lambda a:build(*a),[('benchmarks/programs','-p tcp-proxy -p video-fanout -p signalling'),('examples/relay-chain',''),('examples/relay-systems','--workspace')]))
-text=f'build {time.time()-t:.0f}\n'; deadline=time.time()+290
-OLD=1+2+4+8+16+32+128
-SYSTEM={'new':0,'old':OLD,'-W':17,'-R':2,'-tick':4,'-fence':8,'-thr':32,'-mon':128,'D3':1024,'D2':2048,'r1':256}
-OTHER={'new':0,'old':OLD,'-W':17,'-R':2,'r1':256,'r4':512}
+text=f'build {time.time()-t:.0f}\n'; deadline=time.time()+310
+OLD=2+4+8+16+32+128
+SYSTEM={'new':0,'old':OLD,'-NT':16,'NTbig':1,'-R':2,'-tick':4,'D2':2048,'D3':1024}
+OTHER={'new':0,'old':OLD,'-NT':16,'nta':4096,'r1':256}
 drive.CASES['video-fanout']=('video-fanout',{'size':'full','duration_seconds':'40'})
 for p in('tcp-proxy','signalling'): drive.CASES[p]=(p,{'size':'full','duration_seconds':'100'})
-PLAN=[('udp',SYSTEM),('tcp',{k:SYSTEM[k] for k in('new','old','D3','r1')}),('chain',{**OTHER,'-thr':32}),('video-fanout',OTHER),('tcp-proxy',OTHER),('signalling',OTHER)]
-lanes=queue.Queue(); [lanes.put(l) for l in('0-7','8-15','16-23','24-31')]; R={}
+PLAN=[('udp',SYSTEM),('chain',OTHER),('video-fanout',OTHER),('tcp-proxy',OTHER),('signalling',{k:OTHER[k] for k in('new','-NT','r1')})]
+lanes=queue.Queue(); lanes.put('8-15'); R={}
 def measure(job):
     case,variants,repeat=job; l=lanes.get(); exe,p=drive.CASES[case]; path=f'{OUT}/{exe}'; A={}
     for k,knobs in variants.items():
@@ -30,7 +30,7 @@ def measure(job):
         c=[x['sampled_phase_ns'] for x in r['profile']['shards']]; s=[[y/sum(x) for y in x] for x in c]; m=[st.mean(x[i] for x in s) for i in range(3)]
         R.setdefault(case,{}).setdefault(k,[]).append((r['time'],m[0],m[1],max(x[0] for x in s)/m[0]))
     lanes.put(l)
-list(ThreadPoolExecutor(4).map(measure,[(c,v,r) for r in range(1,5) for c,v in PLAN]))
+list(ThreadPoolExecutor(1).map(measure,[(c,v,r) for r in range(1,5) for c,v in PLAN]))
 for case,variants in R.items():
     text+=case+'\n'+''.join(f" {k} "+','.join(f'{x[0]:.2f}' for x in v)+" c%.0f x%.1f m%.2f\n"%(100*st.mean(x[1] for x in v),100*st.mean(x[2] for x in v),st.mean(x[3] for x in v)) for k,v in variants.items())
 open(OUT+'/text','w').write(text+sh("lscpu | grep -E '^Model:|family|Thread|L3'").stdout.replace('  ',''))

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 /// One of this many rounds is timed, because each reading of the clock is a system call. It is a prime, so that no
 /// period of the test hides a phase.
-const SAMPLE_INTERVAL: usize = 23;
+const SAMPLE_INTERVAL: usize = 53;
 /// Two cache lines, because the processor fetches them in pairs.
 const SLOT_SIZE: usize = 128;
 /// The end of the shared memory has a slot per shard, with its nanoseconds by phase.

@@ -33,17 +33,6 @@ pub fn prefetch_lines<T: ?Sized>(address: *const T, line_count: usize) {
     }
 }
 
-/// Starts to take the cache line of `address` from the other cores, for a write. The address need not be valid.
-#[inline(always)]
-#[cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
-pub fn prefetch_line_for_write(address: *const u8) {
-    // SAFETY: as in `prefetch_line`. An x86-64 processor without the instruction executes it as a no-op.
-    #[cfg(target_arch = "x86_64")]
-    unsafe {
-        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, preserves_flags, readonly));
-    }
-}
-
 /// Reads a word that may be uninitialized or borrowed, which only assembly is allowed to do.
 ///
 /// # Safety

@@ -10,7 +10,7 @@ use super::arrivals::Arrival;
 use super::packet::{Packet, PacketHeader};
 use crate::timeline::Timeline;
 use relaysim_model::HostId;
-use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_line_for_write, prefetch_lines};
+use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use std::mem::MaybeUninit;
 use std::net::{IpAddr, Ipv6Addr};
 
@@ -18,8 +18,6 @@ const RECORD_ALIGNMENT: usize = CACHE_LINE_SIZE;
 /// An export prefetches a packet this many packets early, and an import this many bytes.
 const EXPORT_PREFETCH_DISTANCE: usize = 4;
 const IMPORT_PREFETCH_DISTANCE: usize = 2048;
-/// An export takes the lines of its arena from the other cores this many bytes early.
-const WRITE_PREFETCH_DISTANCE: usize = 2048;
 /// No arrival has these keys, which mark the other kinds of records.
 const ANNOUNCEMENT_KEY: u64 = u64::MAX;
 const ADDRESSES_KEY: u64 = u64::MAX - 1;
@@ -91,11 +89,6 @@ impl BatchWriter<'_> {
         let size = (size_of::<Record<T>>() + parts[0].len() + parts[1].len()).next_multiple_of(RECORD_ALIGNMENT);
         let (start, payload) =
             self.buffer.get_mut(self.length..self.length + size)?.split_at_mut(size_of::<Record<T>>());
-        if !crate::shard::knob(16) {
-        for offset in (0..size).step_by(CACHE_LINE_SIZE) {
-            prefetch_line_for_write(start.as_ptr().cast::<u8>().wrapping_add(WRITE_PREFETCH_DISTANCE + offset));
-        }
-        }
         // SAFETY: `start` has the size of the value.
         unsafe { start.as_mut_ptr().cast::<Record<T>>().write_unaligned(Record { key, body }) };
         let (first, second) = payload.split_at_mut(parts[0].len());
@@ -145,6 +138,9 @@ impl Network {
         buffer: &mut [MaybeUninit<u8>],
     ) -> Option<(usize, u64)> {
         let Some(outbox) = self.exchange.outboxes.get_mut(usize::from(shard)) else { return Some((0, u64::MAX)) };
+        if outbox.arrivals.is_empty() && outbox.announcements.is_empty() {
+            return Some((0, u64::MAX));
+        }
         let (mut writer, mut first_ns) = (BatchWriter { buffer, length: 0 }, None::<u64>);
         for &announcement in &outbox.announcements {
             writer.write_record(ANNOUNCEMENT_KEY, announcement, [&[]; 2])?;
@@ -196,7 +192,8 @@ impl Network {
         };
         while offset < batch.len() {
             while prefetch_offset < batch.len().min(offset + IMPORT_PREFETCH_DISTANCE) {
-                prefetch_lines(&batch[prefetch_offset], 1);
+                if crate::shard::knob(4096) { unsafe { std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_NTA }>(batch.as_ptr().add(prefetch_offset).cast()) } } else {
+                prefetch_lines(&batch[prefetch_offset], 1); }
                 prefetch_offset += CACHE_LINE_SIZE;
             }
             let bytes = &batch[offset..];

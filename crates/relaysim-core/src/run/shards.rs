@@ -150,8 +150,8 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
             }
             return None;
         }
-        if let Err(message) = finish_round(world, next_tick) {
-            return Some(RunResult::UsageError(message));
+        if finish_round(world, next_tick).is_none() {
+            return Some(RunResult::UsageError(get_shard(&mut world.shard).describe_overflow()));
         }
         // The tick of a conflict depends on the progress of other shards, so it must not reach the run's stack.
         let outcome = world.with_side_heap(|world| {
@@ -179,7 +179,7 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
 }
 
 /// It uses the side heap and stack, because a generator has observations and rounds that its saved schedule lacks.
-fn finish_round(world: &mut World, next_tick: u64) -> Result<(), String> {
+fn finish_round(world: &mut World, next_tick: u64) -> Option<()> {
     let hooks = world.hooks;
     hooks.call_on_side_stack(|| {
         if world.faults.needs_observations() {

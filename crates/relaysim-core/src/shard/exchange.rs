@@ -18,7 +18,7 @@ use crate::fault::FaultObservation;
 use crate::network::Network;
 use crate::timeline::Timeline;
 use relaysim_model::{ShardCount, ShardPhase};
-use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_line, prefetch_line_for_write};
+use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_line};
 use std::cell::Cell;
 use std::mem::MaybeUninit;
 
@@ -32,7 +32,6 @@ const END_TABLE_OFFSET: usize = SLEEPER_TABLE_OFFSET + ShardCount::MAX.get() * s
 const BATCH_ALIGNMENT: usize = CACHE_LINE_SIZE;
 /// The most bytes that are prefetched at the start of a batch, and of the shard's own arena.
 const READ_PREFETCH_SIZE: usize = 512;
-const WRITE_PREFETCH_SIZE: usize = 2048;
 const MAX_ARENA_SIZE: usize = 1 << 30;
 /// The sleeper's word of a shard in [`Exchange::wait_for_tick`].
 const FOLLOWER: u32 = 2;
@@ -71,6 +70,8 @@ pub(super) struct Exchange {
     runtime: &'static dyn ShardRuntime,
     memory: SharedMemory,
     pub(super) index: usize,
+    delay: u64,
+    /// A power of two, and at least twice `delay`.
     arena_count: u64,
     arena_size: usize,
     header_size: usize,
@@ -106,6 +107,44 @@ fn order_all_accesses() {
     order_accesses();
 }
 
+/// Copies whole cache lines past the caches. [`finish_streaming`] must precede any access to `destination`.
+///
+/// An ordinary store first takes its line from the cores that have read it, which is up to 12 times slower.
+///
+/// # Safety
+/// As for [`std::ptr::copy_nonoverlapping`]. Both addresses and `length` must be multiples of `CACHE_LINE_SIZE`.
+#[inline(always)]
+unsafe fn stream_lines(source: *const u8, destination: *mut u8, length: usize) {
+    // SAFETY: the caller guarantees the ranges. Assembly may copy uninitialized padding.
+    unsafe {
+        #[cfg(target_arch = "x86_64")]
+        for offset in (0..length).step_by(CACHE_LINE_SIZE) {
+            std::arch::asm!(
+                ".irp offset, 0, 16, 32, 48",
+                r"movaps {bytes}, [{source} + \offset]",
+                r"movntps [{destination} + \offset], {bytes}",
+                ".endr",
+                source = in(reg) source.add(offset),
+                destination = in(reg) destination.add(offset),
+                bytes = out(xmm_reg) _,
+                options(nostack, preserves_flags),
+            );
+        }
+        #[cfg(not(target_arch = "x86_64"))]
+        source.copy_to_nonoverlapping(destination, length);
+    }
+}
+
+/// Orders the stores of [`stream_lines`] as ordinary ones.
+#[inline(always)]
+fn finish_streaming() {
+    // SAFETY: the instruction has no operand.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::asm!("sfence", options(nostack, preserves_flags))
+    };
+}
+
 /// Keeps the low bits of `round`, which suffice because all shards are within a few rounds of each other.
 fn encode_round(round: u64) -> u32 {
     (round as u32) << 1 | 1
@@ -119,13 +158,13 @@ impl Exchange {
         shard_count: usize,
         delay: u64,
     ) -> Self {
-        let arena_count = 2 * delay;
-        let arena_size = ((memory.size - STATUS_TABLE_SIZE) / (shard_count * arena_count as usize)).min(MAX_ARENA_SIZE);
+        let arena_count = (2 * delay).next_power_of_two();
+        let arena_size = ((memory.size - STATUS_TABLE_SIZE) / (shard_count * (arena_count as usize + 1))).min(MAX_ARENA_SIZE);
         // An odd number of lines keeps the starts of the arenas in different cache sets.
         let arena_size = ((arena_size / STATUS_SIZE - 1) | 1) * STATUS_SIZE;
         let header_size = (size_of::<ArenaHeader>() + shard_count * size_of::<u32>()).next_multiple_of(BATCH_ALIGNMENT);
         let known_counts = vec![0; shard_count];
-        Self { runtime, memory, index, arena_count, arena_size, header_size, published_count: 0, known_counts, previous_size: 0, known_extent: Cell::new(0) }
+        Self { runtime, memory, index, delay, arena_count, arena_size, header_size, published_count: 0, known_counts, previous_size: 0, known_extent: Cell::new(0) }
     }
 
     pub(super) fn get_shard_count(&self) -> usize {
@@ -145,8 +184,13 @@ impl Exchange {
     }
 
     fn locate_arena(&self, shard: usize, round: u64) -> *mut u8 {
-        let arena_index = shard * self.arena_count as usize + (round % self.arena_count) as usize;
+        let arena_index = shard * self.arena_count as usize + (round & (self.arena_count - 1)) as usize;
         self.memory.start.wrapping_add(STATUS_TABLE_SIZE + arena_index * self.arena_size)
+    }
+
+    /// Returns an arena that only this shard uses, in which it assembles a batch.
+    fn locate_buffer(&self) -> *mut u8 {
+        self.locate_arena(self.get_shard_count(), 0).wrapping_add(self.index * self.arena_size)
     }
 
     fn locate_end_offset(arena: *mut u8, destination: usize) -> *mut u32 {
@@ -164,11 +208,12 @@ impl Exchange {
         mut write_batch: impl FnMut(usize, &mut [MaybeUninit<u8>]) -> Option<usize>,
     ) -> Option<()> {
         let (arena, mut offset) = (self.locate_arena(self.index, self.published_count), self.header_size);
+        let is_streamed = !super::knob(16) && (!super::knob(1) || self.previous_size > 2048);
         let mut end_offsets = [MaybeUninit::<u32>::uninit(); ShardCount::MAX.get()];
         for (destination, end_offset) in end_offsets[..self.get_shard_count()].iter_mut().enumerate() {
             // SAFETY: the range is inside the arena, which no other shard reads until it is published.
             unsafe {
-                let space = std::slice::from_raw_parts_mut(arena.add(offset).cast(), self.arena_size - offset);
+                let space = std::slice::from_raw_parts_mut(if is_streamed { self.locate_buffer() } else { arena.add(offset) }.cast(), self.arena_size - offset);
                 let length = if destination == self.index {
                     let target: &mut [MaybeUninit<u8>] = space.get_mut(..size_of_val(observations) + values.len())?;
                     target.as_mut_ptr().cast::<FaultObservation>().copy_from(observations.as_ptr(), observations.len());
@@ -180,10 +225,15 @@ impl Exchange {
                 } else {
                     write_batch(destination, space)?
                 };
-                offset += length.next_multiple_of(BATCH_ALIGNMENT);
-                assert!(offset <= self.arena_size, "a batch ends at {offset}, beyond its arena");
+                let length = length.next_multiple_of(BATCH_ALIGNMENT);
+                assert!(offset + length <= self.arena_size, "a batch of {length} bytes at {offset} exceeds its arena");
+                if is_streamed { stream_lines(self.locate_buffer(), arena.add(offset), length); }
+                offset += length;
             }
             end_offset.write(offset as u32);
+        }
+        if is_streamed && offset > self.header_size {
+            finish_streaming();
         }
         // A waiting shard takes the header's line after each write, so all are together.
         // SAFETY: the header has room for the offsets, which are initialized.
@@ -204,7 +254,7 @@ impl Exchange {
             (&raw mut (*arena).published_count).write_volatile(self.published_count);
         }
         // Without a fence this can miss a new sleeper, which the next wait or the end of this shard then wakes.
-        if self.published_count.is_multiple_of(self.arena_count / 2) {
+        if self.published_count.is_multiple_of(self.delay) {
             if super::knob(8) { order_all_accesses(); }
             self.wake_sleepers();
         }
@@ -326,12 +376,6 @@ impl Exchange {
 
     /// Prefetches the headers of `round`, and the lines that this shard will probably write next.
     pub(super) fn prefetch_round(&self, round: Option<u64>) {
-        let arena = self.locate_arena(self.index, self.published_count);
-        if !super::knob(1) {
-        for offset in (self.header_size..self.previous_size.min(WRITE_PREFETCH_SIZE) + 2 * CACHE_LINE_SIZE).step_by(CACHE_LINE_SIZE) {
-            prefetch_line_for_write(arena.wrapping_add(offset));
-        }
-        }
         for (source, round) in (0..self.get_shard_count()).filter_map(|source| Some((source, round.filter(|_| !super::knob(2))?))) {
             prefetch_line(self.locate_arena(source, round));
         }

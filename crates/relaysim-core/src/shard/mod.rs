@@ -163,14 +163,14 @@ impl Shard {
     /// Exports the packets, `fault_observations` and the `values` for monitors, the first of which is due at `value_tick`.
     /// `next_tick` is that of the shard's own next event, or `u64::MAX`.
     ///
-    /// The error says why the packets cannot be exported.
+    /// Returns `None` if they do not fit, as [`Self::describe_overflow`] explains.
     pub(crate) fn finish_round(
         &mut self,
         timeline: &Timeline,
         network: &mut Network,
         (values, value_tick): (&[u8], u64),
         next_tick: u64,
-    ) -> Result<(), String> {
+    ) -> Option<()> {
         self.runtime.set_phase(ShardPhase::Exchanging);
         if let Some(round) = self.get_next_imported_round().filter(|_| !knob(2)) {
             self.exchange.poll_round(round);
@@ -178,16 +178,10 @@ impl Shard {
         let first_cause = self.fault_observations.iter().find(|observation| observation.can_start_fault());
         let mut arrival_tick =
             first_cause.map_or(u64::MAX, |observation| observation.tick + self.lookahead).min(value_tick);
-        let result = self.exchange.write_batches(&self.fault_observations, values, |destination, space| {
+        self.exchange.write_batches(&self.fault_observations, values, |destination, space| {
             let (length, first_tick) = network.export_packets(timeline, destination as u8, space)?;
             arrival_tick = arrival_tick.min(first_tick);
             Some(length)
-        });
-        result.ok_or_else(|| {
-            let size_mib = self.exchange.get_arena_size() >> 20;
-            format!(
-                "the hosts of one shard sent over {size_mib} MiB to other shards at once; run the test on one shard"
-            )
         })?;
         let next_tick = next_tick.min(self.epochs.record_exports(arrival_tick));
         let (observation_count, value_size) = (self.fault_observations.len() as u32, values.len() as u32);
@@ -195,7 +189,12 @@ impl Shard {
         let event_count = timeline.trace.event_count() - self.set_up_event_count;
         self.exchange.publish_round(RoundHeader { next_tick, event_count, observation_count, value_size });
         self.fault_observations.clear();
-        Ok(())
+        Some(())
+    }
+
+    pub(crate) fn describe_overflow(&self) -> String {
+        let size_mib = self.exchange.get_arena_size() >> 20;
+        format!("the hosts of one shard sent over {size_mib} MiB to other shards at once; run the test on one shard")
     }
 
     fn get_imported_round(&self) -> Option<u64> {
