@@ -9,6 +9,9 @@ pub struct ShardAssignment {
     pub host_shards: Vec<u8>,
     /// The least latency between two shards without faults.
     pub lookahead_ns: u64,
+    /// Whether a lookahead has so few events that the shards exchange their packets less often.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_sparse: bool,
 }
 
 /// What a shard is doing.

@@ -138,7 +138,13 @@ impl FaultInjector {
             TriggerAction::StartBurst { .. } => false,
         });
         let transition_log = faults.iter().any(is_local).then(Vec::new);
-        self.shard = Some(ShardState { lookahead, observations: Vec::new(), report_time: Duration::ZERO, local_triggers, transition_log });
+        self.shard = Some(ShardState {
+            lookahead,
+            observations: Vec::new(),
+            report_time: Duration::ZERO,
+            local_triggers,
+            transition_log,
+        });
         context.network.packet_observer.enter_shard();
     }
 
@@ -180,7 +186,6 @@ impl FaultInjector {
             // A burst starts on the path of the host's latest packet, which is often one that the same poll has sent.
             if let ObservationKind::TriggerEvent(_) | ObservationKind::EdgeHit { is_last: true, .. } = kind
                 && let Some(latest_peer) = context.network.packet_observer.find_unreported_peer(host)
-                && !crate::shard::knob(64)
             {
                 let observable_types = context.get_topology().find_observable_types(host);
                 let kind = ObservationKind::HostState { latest_peer, observable_types };
@@ -188,7 +193,7 @@ impl FaultInjector {
             }
             observations.push(observation);
         }
-        if context.get_current_time() >= shard.report_time || crate::shard::knob(32) {
+        if context.get_current_time() >= shard.report_time {
             let mut host_count = 0;
             while let Some((host, latest_peer)) = context.network.packet_observer.pop_active_host() {
                 let observable_types = context.get_topology().find_observable_types(host);
@@ -198,7 +203,8 @@ impl FaultInjector {
                 }
                 host_count += 1;
             }
-            shard.report_time = context.get_current_time() + (REPORT_INTERVAL_PER_HOST * host_count).min(MAX_REPORT_INTERVAL);
+            shard.report_time =
+                context.get_current_time() + (REPORT_INTERVAL_PER_HOST * host_count).min(MAX_REPORT_INTERVAL);
         }
         observations.append(&mut shard.observations);
     }

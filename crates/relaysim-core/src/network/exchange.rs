@@ -192,8 +192,7 @@ impl Network {
         };
         while offset < batch.len() {
             while prefetch_offset < batch.len().min(offset + IMPORT_PREFETCH_DISTANCE) {
-                if crate::shard::knob(4096) { unsafe { std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_NTA }>(batch.as_ptr().add(prefetch_offset).cast()) } } else {
-                prefetch_lines(&batch[prefetch_offset], 1); }
+                prefetch_lines(&batch[prefetch_offset], 1);
                 prefetch_offset += CACHE_LINE_SIZE;
             }
             let bytes = &batch[offset..];

@@ -12,15 +12,13 @@ use std::time::Duration;
 /// Returns true in each shard, and false in the supervisor once it has recorded the summary of the run.
 pub(super) fn start_shards(options: &ShardOptions, timeout: Duration) -> bool {
     let &ShardOptions { runtime, count: shard_count, is_probe, .. } = options;
-    crate::shard::KNOBS.store(options.assignment.as_ref().map_or(0, |a| a.lookahead_ns % 10000), std::sync::atomic::Ordering::Relaxed);
     let hooks = with_world(|world| world.hooks);
     let assignment = hooks.call_on_side_heap(|| with_world(|world| plan_shards(world, options)));
     let assignment = assignment.unwrap_or_else(|message| end_run(RunResult::UsageError(message)));
     hooks.call_on_side_heap(|| match runtime.start_shards(shard_count) {
         ShardRole::Shard(index, memory) => with_world(|world| {
             world.enter_shard(&assignment, index as u8, is_probe);
-            let shard =
-                Shard::new(options, (index, memory), assignment.lookahead, world.stop_tick, world.get_shard_view());
+            let shard = Shard::new(options, (index, memory), &assignment, world.stop_tick, world.get_shard_view());
             world.shard = Some(Box::new(shard));
             true
         }),
@@ -143,7 +141,7 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
             && let limit_tick = world.with_side_heap(|world| get_shard(&mut world.shard).wait_for_tick(target_tick))
             && limit_tick >= target_tick
         {
-            if !crate::shard::knob(4) { get_shard(&mut world.shard).extend_run(target_tick); }
+            get_shard(&mut world.shard).extend_run(target_tick);
             world.dispatch_next_tick(limit_tick.min(world.stop_tick).min(world.get_limit_tick()));
             if next_tick != u64::MAX {
                 get_shard(&mut world.shard).busy_tick = world.timeline.clock.get_current_tick();

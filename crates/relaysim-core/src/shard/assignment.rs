@@ -13,19 +13,20 @@ const MAX_LOOKAHEAD_NS: u64 = 20_000_000;
 const LOOKAHEAD_EVENT_COUNT: u64 = 32;
 /// A probe with fewer events has seen little but the start of the processes.
 const MIN_PROBE_EVENT_COUNT: u64 = 20_000;
+/// A run with fewer events per lookahead is sparse.
+const MIN_DENSE_EVENT_COUNT: u64 = 160;
 
 pub(crate) struct Assignment {
     /// By host.
     pub(crate) host_shards: Vec<u8>,
     /// No packet reaches another shard in fewer ticks.
     pub(crate) lookahead: u64,
+    pub(crate) is_sparse: bool,
 }
 
 pub(crate) struct HostGrouping<F> {
     pub(crate) shard_count: usize,
     pub(crate) resolution_ns: u64,
-    /// By host, the lowest index of a host whose name differs only in digits.
-    pub(crate) host_roles: Vec<u32>,
     /// Returns a group number per host, from 0 in the order of the groups' first hosts, such that no packet between two
     /// groups takes fewer ticks than its argument.
     pub(crate) group_hosts: F,
@@ -56,7 +57,8 @@ impl<F: Fn(u64) -> Vec<u32>> HostGrouping<F> {
                 && host_shards.iter().all(|&shard| usize::from(shard) < self.shard_count)
         };
         // A set-up function can add other hosts for another seed.
-        let Some(ShardAssignment { host_shards, lookahead_ns }) = assignment.filter(is_applicable) else {
+        let Some(&ShardAssignment { ref host_shards, lookahead_ns, is_sparse }) = assignment.filter(is_applicable)
+        else {
             return self.assign_in_order(forced_groups.len());
         };
         let move_to_first_hosts = |host_groups: &[u32], host_shards: &[u8]| {
@@ -69,24 +71,26 @@ impl<F: Fn(u64) -> Vec<u32>> HostGrouping<F> {
         let max_lookahead = (lookahead_ns / self.resolution_ns).max(1);
         let lookahead =
             if is_valid(max_lookahead) { max_lookahead } else { find_last_valid(1, max_lookahead, is_valid) };
-        Assignment { host_shards, lookahead }
+        Assignment { host_shards, lookahead, is_sparse }
     }
 
     /// `loads` are those of a probe, in `tick_count` ticks.
     pub(crate) fn balance_loads(&self, loads: &HostLoads, tick_count: u64) -> ShardAssignment {
-        let Assignment { host_shards, lookahead } = if loads.event_counts.iter().sum::<u64>() < MIN_PROBE_EVENT_COUNT {
+        let event_count = loads.event_counts.iter().sum::<u64>();
+        let Assignment { host_shards, lookahead, is_sparse } = if event_count < MIN_PROBE_EVENT_COUNT {
             self.assign_in_order(loads.event_counts.len())
         } else {
             let (host_groups, lookahead) = self.select_groups(&loads.event_counts, tick_count);
-            Assignment { host_shards: self.assign_groups(&host_groups, loads), lookahead }
+            let is_sparse = event_count / MIN_DENSE_EVENT_COUNT < tick_count / lookahead;
+            Assignment { host_shards: self.assign_groups(&host_groups, loads), lookahead, is_sparse }
         };
-        ShardAssignment { host_shards, lookahead_ns: lookahead * self.resolution_ns }
+        ShardAssignment { host_shards, lookahead_ns: lookahead * self.resolution_ns, is_sparse }
     }
 
     fn assign_in_order(&self, host_count: usize) -> Assignment {
         let loads = HostLoads { event_counts: vec![1; host_count], ..HostLoads::default() };
         let (host_groups, lookahead) = self.select_groups(&loads.event_counts, 0);
-        Assignment { host_shards: self.assign_groups(&host_groups, &loads), lookahead }
+        Assignment { host_shards: self.assign_groups(&host_groups, &loads), lookahead, is_sparse: false }
     }
 
     /// Returns the groups and the lookahead with which the busiest shard would end first. Larger groups allow fewer rounds.
@@ -125,16 +129,10 @@ impl<F: Fn(u64) -> Vec<u32>> HostGrouping<F> {
             let mut groups = Vec::from_iter((0..weights.len()).filter(|&group| has_traffic[group] == is_active));
             groups.sort_by_key(|&group| Reverse(weights[group]));
             let mut shard_weights = vec![0; self.shard_count];
-            shard_weights[0] = if is_active && !super::knob(128) { loads.value_count } else { 0 };
-            let mut role_weights = std::collections::BTreeMap::<u32, Vec<u64>>::new();
-            let mut first_hosts = vec![0; weights.len()];
-            (0..host_groups.len()).rev().for_each(|host| first_hosts[host_groups[host] as usize] = host);
-            let factor = if !is_active { 0 } else if super::knob(256) { 1 } else if super::knob(512) { 4 } else { 0 };
+            shard_weights[0] = if is_active { loads.value_count } else { 0 };
             for group in groups {
-                let role = role_weights.entry(self.host_roles[first_hosts[group]]).or_insert_with(|| vec![0; self.shard_count]);
-                let shard = (0..self.shard_count).min_by_key(|&shard| 4 * shard_weights[shard] + factor * role[shard]).expect("a shard exists");
+                let shard = (0..self.shard_count).min_by_key(|&shard| shard_weights[shard]).expect("a shard exists");
                 shard_weights[shard] += weights[group];
-                role[shard] += weights[group];
                 group_shards[group] = shard as u8;
             }
         }
@@ -153,7 +151,7 @@ mod tests {
                 [(site_latency, 1), (700, 4), (u64::MAX, 8)].iter().find(|&&(max, _)| lookahead <= max).unwrap().1;
             (0..8).map(|host| host / group_size).collect()
         };
-        HostGrouping { shard_count, resolution_ns: 10_000, host_roles: vec![0; 8], group_hosts }
+        HostGrouping { shard_count, resolution_ns: 10_000, group_hosts }
     }
 
     fn create_loads(event_counts: [u64; 8], flows: &[(u32, u32)]) -> HostLoads {
@@ -181,6 +179,19 @@ mod tests {
     }
 
     #[test]
+    fn run_with_few_events_per_lookahead_is_sparse() {
+        let loads = create_loads([1; 8], &[(0, 1), (2, 3), (4, 5), (6, 7)]);
+        let is_sparse = |tick_count| create_sites(2, 200).balance_loads(&loads, tick_count).is_sparse;
+        assert_eq!([is_sparse(80_000), is_sparse(120_000)], [false, true]);
+    }
+
+    #[test]
+    fn shard_of_the_monitors_gets_fewer_hosts() {
+        let loads = HostLoads { value_count: 40_000, ..create_loads([1; 8], &[(0, 1), (2, 3), (4, 5), (6, 7)]) };
+        assert_eq!(create_sites(2, 200).balance_loads(&loads, 1000).host_shards, [1, 1, 1, 1, 0, 1, 0, 1]);
+    }
+
+    #[test]
     fn hosts_without_traffic_are_spread_evenly() {
         let loads = create_loads([9, 1, 0, 0, 0, 0, 0, 0], &[(0, 1)]);
         assert_eq!(create_sites(2, 200).balance_loads(&loads, 1000).host_shards, [0, 1, 0, 1, 0, 1, 0, 1]);
@@ -189,7 +200,7 @@ mod tests {
     #[test]
     fn assignment_of_other_hosts_or_more_shards_is_ignored() {
         for host_shards in [vec![1; 7], vec![2; 8]] {
-            let assignment = ShardAssignment { host_shards, lookahead_ns: 1 };
+            let assignment = ShardAssignment { host_shards, lookahead_ns: 1, is_sparse: false };
             assert_eq!(create_sites(2, 200).apply_assignment(Some(&assignment)).host_shards, [0, 1, 0, 1, 0, 1, 0, 1]);
         }
     }

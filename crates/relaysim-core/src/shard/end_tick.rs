@@ -11,8 +11,11 @@ impl Shard {
     /// Returns the last tick to which the clock may advance, in order to reach `tick` of this round. It is earlier than
     /// `tick` only if the run ends there. Call it on the side heap.
     pub(crate) fn wait_for_tick(&self, tick: u64) -> u64 {
-        if super::knob(4) && !self.is_leading { return self.exchange.wait_for_tick(self.epochs.get_last_tick(), ShardPhase::Computing); }
-        if self.is_leading { self.epochs.get_last_tick() } else { self.exchange.wait_for_tick(tick, ShardPhase::Computing) }
+        if self.is_leading {
+            self.epochs.get_last_tick()
+        } else {
+            self.exchange.wait_for_tick(tick, ShardPhase::Computing)
+        }
     }
 
     /// Call it on the side heap, at the end of `tick`, in which the shard's last client has returned.

@@ -10,6 +10,8 @@ use std::collections::VecDeque;
 /// A shard can be this many rounds, less one, ahead of another without waiting. journal/shard-synchronization.md has
 /// the times for other values.
 const MIN_DELAY: u64 = 4;
+/// With few events, further rounds cost more than the waiting that they save (journal/shard-rounds.md).
+const MIN_SPARSE_DELAY: u64 = 2;
 
 #[derive(Clone, Copy)]
 struct Round {
@@ -27,8 +29,8 @@ pub(crate) struct EpochSchedule {
 
 impl EpochSchedule {
     /// No packet reaches another shard in fewer than `lookahead` ticks, which must be positive.
-    pub(super) fn new(lookahead: u64) -> Self {
-        let epoch_length = (lookahead / if super::knob(1024) { 3 } else if super::knob(2048) { 2 } else { MIN_DELAY }).max(1);
+    pub(super) fn new(lookahead: u64, is_sparse: bool) -> Self {
+        let epoch_length = (lookahead / if is_sparse { MIN_SPARSE_DELAY } else { MIN_DELAY }).max(1);
         let delay = lookahead / epoch_length;
         let mut rounds = VecDeque::with_capacity(delay as usize);
         rounds.push_back(Round { epoch: 0, arrival_tick: u64::MAX });
@@ -83,9 +85,10 @@ mod tests {
         #[test]
         fn packet_is_imported_in_time_and_idle_epochs_are_skipped(
             lookahead in 1..70_u64,
+            is_sparse: bool,
             extra_delays in prop::collection::vec(prop_oneof![0..3_u64, 0..100_u64, 0..1_000_000_u64], 1..30),
         ) {
-            let mut schedule = EpochSchedule::new(lookahead);
+            let mut schedule = EpochSchedule::new(lookahead, is_sparse);
             let (mut delays, mut headers) = (extra_delays.iter().map(|delay| lookahead + delay), Vec::new());
             let (mut local_tick, mut round_count) = (0, 0);
             loop {

@@ -1,11 +1,11 @@
 //! The memory that the shards share: a status and a cycle of arenas per shard.
 //!
-//! In round `r`, a shard writes its batches to arena `r % (2 * delay)`. It has then seen every shard publish round
-//! `r - delay`, before which each had read the batches of round `r - 2 * delay`. So a writer never waits for space, and
-//! the pages in use are only those of the largest round.
+//! In round `r`, a shard writes its batches to arena `r % arena_count`, of which it has at least `2 * delay`. It has then
+//! seen every shard publish round `r - delay`, before which each had read the batches of round `r - 2 * delay`. So a writer
+//! never waits for space, and the pages in use are only those of the largest round.
 //!
-//! A round is short, so its cost is that of moving cache lines between cores. The header of an arena is therefore also the
-//! flag that publishes it, and a shard prefetches each line before it needs it. journal/shard-rounds.md has the gains.
+//! A round costs what it takes to move its cache lines between cores. So the header of an arena is also the flag that
+//! publishes it, and batches are written past the caches. journal/shard-rounds.md has the measurements.
 //!
 //! A shard that sleeps is woken only when another is about to wait or end, or has run a whole lookahead. With few cores,
 //! each shard therefore runs as far as it can between two switches.
@@ -18,7 +18,7 @@ use crate::fault::FaultObservation;
 use crate::network::Network;
 use crate::timeline::Timeline;
 use relaysim_model::{ShardCount, ShardPhase};
-use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_line};
+use relaysim_prefetch::CACHE_LINE_SIZE;
 use std::cell::Cell;
 use std::mem::MaybeUninit;
 
@@ -30,8 +30,6 @@ const SLEEPER_TABLE_OFFSET: usize = ShardCount::MAX.get() * STATUS_SIZE;
 /// The table has a byte per shard, which is 1 once that has ended.
 const END_TABLE_OFFSET: usize = SLEEPER_TABLE_OFFSET + ShardCount::MAX.get() * size_of::<u32>();
 const BATCH_ALIGNMENT: usize = CACHE_LINE_SIZE;
-/// The most bytes that are prefetched at the start of a batch, and of the shard's own arena.
-const READ_PREFETCH_SIZE: usize = 512;
 const MAX_ARENA_SIZE: usize = 1 << 30;
 /// The sleeper's word of a shard in [`Exchange::wait_for_tick`].
 const FOLLOWER: u32 = 2;
@@ -70,16 +68,15 @@ pub(super) struct Exchange {
     runtime: &'static dyn ShardRuntime,
     memory: SharedMemory,
     pub(super) index: usize,
+    shard_count: usize,
     delay: u64,
     /// A power of two, and at least twice `delay`.
     arena_count: u64,
     arena_size: usize,
     header_size: usize,
     published_count: u64,
-    /// By shard, a lower bound of the rounds that it has published.
-    known_counts: Vec<u64>,
-    /// The bytes that the previous round has written.
-    previous_size: usize,
+    /// Every shard has published this many rounds.
+    complete_count: u64,
     /// A tick that a leader has published.
     known_extent: Cell<u64>,
 }
@@ -159,16 +156,28 @@ impl Exchange {
         delay: u64,
     ) -> Self {
         let arena_count = (2 * delay).next_power_of_two();
-        let arena_size = ((memory.size - STATUS_TABLE_SIZE) / (shard_count * (arena_count as usize + 1))).min(MAX_ARENA_SIZE);
+        let arena_size =
+            ((memory.size - STATUS_TABLE_SIZE) / (shard_count * (arena_count as usize + 1))).min(MAX_ARENA_SIZE);
         // An odd number of lines keeps the starts of the arenas in different cache sets.
         let arena_size = ((arena_size / STATUS_SIZE - 1) | 1) * STATUS_SIZE;
         let header_size = (size_of::<ArenaHeader>() + shard_count * size_of::<u32>()).next_multiple_of(BATCH_ALIGNMENT);
-        let known_counts = vec![0; shard_count];
-        Self { runtime, memory, index, delay, arena_count, arena_size, header_size, published_count: 0, known_counts, previous_size: 0, known_extent: Cell::new(0) }
+        Self {
+            runtime,
+            memory,
+            index,
+            shard_count,
+            delay,
+            arena_count,
+            arena_size,
+            header_size,
+            published_count: 0,
+            complete_count: 0,
+            known_extent: Cell::new(0),
+        }
     }
 
     pub(super) fn get_shard_count(&self) -> usize {
-        self.known_counts.len()
+        self.shard_count
     }
 
     pub(super) fn get_published_count(&self) -> u64 {
@@ -208,12 +217,11 @@ impl Exchange {
         mut write_batch: impl FnMut(usize, &mut [MaybeUninit<u8>]) -> Option<usize>,
     ) -> Option<()> {
         let (arena, mut offset) = (self.locate_arena(self.index, self.published_count), self.header_size);
-        let is_streamed = !super::knob(16) && (!super::knob(1) || self.previous_size > 2048);
         let mut end_offsets = [MaybeUninit::<u32>::uninit(); ShardCount::MAX.get()];
         for (destination, end_offset) in end_offsets[..self.get_shard_count()].iter_mut().enumerate() {
-            // SAFETY: the range is inside the arena, which no other shard reads until it is published.
+            // SAFETY: no other shard uses the buffer, or reads the arena until it is published. Both are aligned.
             unsafe {
-                let space = std::slice::from_raw_parts_mut(if is_streamed { self.locate_buffer() } else { arena.add(offset) }.cast(), self.arena_size - offset);
+                let space = std::slice::from_raw_parts_mut(self.locate_buffer().cast(), self.arena_size - offset);
                 let length = if destination == self.index {
                     let target: &mut [MaybeUninit<u8>] = space.get_mut(..size_of_val(observations) + values.len())?;
                     target.as_mut_ptr().cast::<FaultObservation>().copy_from(observations.as_ptr(), observations.len());
@@ -227,18 +235,17 @@ impl Exchange {
                 };
                 let length = length.next_multiple_of(BATCH_ALIGNMENT);
                 assert!(offset + length <= self.arena_size, "a batch of {length} bytes at {offset} exceeds its arena");
-                if is_streamed { stream_lines(self.locate_buffer(), arena.add(offset), length); }
+                stream_lines(self.locate_buffer(), arena.add(offset), length);
                 offset += length;
             }
             end_offset.write(offset as u32);
         }
-        if is_streamed && offset > self.header_size {
+        if offset > self.header_size {
             finish_streaming();
         }
         // A waiting shard takes the header's line after each write, so all are together.
         // SAFETY: the header has room for the offsets, which are initialized.
         unsafe { Self::locate_end_offset(arena, 0).copy_from(end_offsets.as_ptr().cast(), self.get_shard_count()) };
-        self.previous_size = offset;
         Some(())
     }
 
@@ -246,7 +253,6 @@ impl Exchange {
     pub(super) fn publish_round(&mut self, header: RoundHeader) {
         let arena = self.locate_arena(self.index, self.published_count).cast::<ArenaHeader>();
         self.published_count += 1;
-        self.known_counts[self.index] = self.published_count;
         // SAFETY: other shards read only `published_count` until it has changed.
         unsafe {
             (&raw mut (*arena).round).write(header);
@@ -255,7 +261,6 @@ impl Exchange {
         }
         // Without a fence this can miss a new sleeper, which the next wait or the end of this shard then wakes.
         if self.published_count.is_multiple_of(self.delay) {
-            if super::knob(8) { order_all_accesses(); }
             self.wake_sleepers();
         }
     }
@@ -276,7 +281,7 @@ impl Exchange {
 
     fn has_published(&self, shard: usize, round: u64) -> bool {
         // SAFETY: the header is mapped and aligned, and its first word only grows.
-        self.known_counts[shard] > round || unsafe { self.locate_arena(shard, round).cast::<u64>().read_volatile() } > round
+        unsafe { self.locate_arena(shard, round).cast::<u64>().read_volatile() > round }
     }
 
     /// Whether every shard has published `round` or ended.
@@ -374,46 +379,23 @@ impl Exchange {
         })
     }
 
-    /// Prefetches the headers of `round`, and the lines that this shard will probably write next.
-    pub(super) fn prefetch_round(&self, round: Option<u64>) {
-        for (source, round) in (0..self.get_shard_count()).filter_map(|source| Some((source, round.filter(|_| !super::knob(2))?))) {
-            prefetch_line(self.locate_arena(source, round));
+    /// Waits until every shard has published `round` or ended. Returns whether all have published it.
+    pub(super) fn wait_for_round(&mut self, round: u64) -> bool {
+        if !self.is_round_ready(round) {
+            self.wait_until_ready(encode_round(round), ShardPhase::Exchanging, &|| self.is_round_ready(round));
         }
-    }
-
-    /// Records which shards have published `round`, and prefetches their batches. Returns whether all have.
-    pub(super) fn poll_round(&mut self, round: u64) -> bool {
-        let mut is_complete = true;
-        for source in 0..self.get_shard_count() {
-            if self.known_counts[source] > round {
-                continue;
-            }
-            if !self.has_published(source, round) {
-                is_complete = false;
-                continue;
-            }
-            order_accesses();
-            self.known_counts[source] = round + 1;
-            for destination in [source, self.index].into_iter().filter(|_| !super::knob(2)) {
-                let batch = self.read_arena(source, round, destination).1;
-                batch[..batch.len().min(READ_PREFETCH_SIZE)].chunks(CACHE_LINE_SIZE).for_each(|line| prefetch_line(line.as_ptr()));
-            }
+        order_accesses();
+        let is_complete = (0..self.get_shard_count()).all(|shard| self.has_published(shard, round));
+        order_accesses();
+        if is_complete {
+            self.complete_count = self.complete_count.max(round + 1);
         }
         is_complete
     }
 
-    /// Waits until every shard has published `round` or ended. Returns whether all have published it.
-    pub(super) fn wait_for_round(&mut self, round: u64) -> bool {
-        self.poll_round(round) || {
-            self.wait_until_ready(encode_round(round), ShardPhase::Exchanging, &|| self.is_round_ready(round));
-            order_accesses();
-            self.poll_round(round)
-        }
-    }
-
     /// Returns what `source` has written for `destination` in the round for which [`Self::wait_for_round`] last returned true.
     fn read_arena(&self, source: usize, round: u64, destination: usize) -> (RoundHeader, &[u8]) {
-        assert!(self.known_counts[source] > round, "shard {source} has not published round {round}");
+        assert!(self.complete_count > round, "a shard has not published round {round}");
         let arena = self.locate_arena(source, round);
         // SAFETY: `source` has written the header and the batch, and rewrites them only after this shard's next
         // `publish_round`, which the borrow precedes.

@@ -35,10 +35,6 @@ use relaysim_model::{
 /// The supervisor holds the output of all shards until each has sent a message, and each message wakes it.
 const ROUNDS_PER_MESSAGE: u64 = 2048;
 
-pub(crate) static KNOBS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-#[inline(always)]
-pub(crate) fn knob(mask: u64) -> bool { KNOBS.load(std::sync::atomic::Ordering::Relaxed) & mask != 0 }
-
 /// What the headers of a round say about the run.
 pub(crate) enum RoundOutcome {
     /// No shard has an event before this tick.
@@ -97,11 +93,11 @@ impl Shard {
     pub(crate) fn new(
         &ShardOptions { count, is_probe, runtime, .. }: &ShardOptions,
         (index, memory): (usize, SharedMemory),
-        lookahead: u64,
+        &Assignment { lookahead, is_sparse, .. }: &Assignment,
         timeout_tick: u64,
         view: ShardView<'_>,
     ) -> Self {
-        let epochs = EpochSchedule::new(lookahead);
+        let epochs = EpochSchedule::new(lookahead, is_sparse);
         Self {
             runtime,
             exchange: Exchange::new(runtime, memory, index, count.get(), epochs.get_delay()),
@@ -172,9 +168,6 @@ impl Shard {
         next_tick: u64,
     ) -> Option<()> {
         self.runtime.set_phase(ShardPhase::Exchanging);
-        if let Some(round) = self.get_next_imported_round().filter(|_| !knob(2)) {
-            self.exchange.poll_round(round);
-        }
         let first_cause = self.fault_observations.iter().find(|observation| observation.can_start_fault());
         let mut arrival_tick =
             first_cause.map_or(u64::MAX, |observation| observation.tick + self.lookahead).min(value_tick);
@@ -199,10 +192,6 @@ impl Shard {
 
     fn get_imported_round(&self) -> Option<u64> {
         self.exchange.get_published_count().checked_sub(self.epochs.get_delay())
-    }
-
-    fn get_next_imported_round(&self) -> Option<u64> {
-        (self.exchange.get_published_count() + 1).checked_sub(self.epochs.get_delay())
     }
 
     /// Waits for the batches that the next round imports or, after the last round, for those of that one. Call it on the
@@ -243,7 +232,6 @@ impl Shard {
     /// Imports the batches of the round that has started. Call it on the side stack.
     pub(crate) fn import_batches(&self, timeline: &mut Timeline, network: &mut Network) {
         self.get_imported_round().inspect(|&round| self.exchange.import_packets(round, timeline, network));
-        self.exchange.prefetch_round(self.get_next_imported_round());
         self.runtime.set_phase(ShardPhase::Computing);
     }
 

@@ -12,10 +12,7 @@ const BUSY_HOST_COUNT: usize = 5;
 impl World {
     fn create_grouping(&self, options: &ShardOptions) -> HostGrouping<impl Fn(u64) -> Vec<u32>> {
         let (Self { timeline, network, .. }, faults) = (self, self.faults.list_faults());
-        let mut roles = std::collections::BTreeMap::new();
-        let hosts = self.hosts.iter().zip(0..);
         HostGrouping {
-            host_roles: hosts.map(|(host, index)| *roles.entry(host.name.replace(char::is_numeric, "")).or_insert(index)).collect(),
             shard_count: options.count.get(),
             resolution_ns: timeline.clock.resolution_ns,
             group_hosts: move |lookahead| network.group_hosts(timeline, &faults, lookahead),
@@ -56,7 +53,7 @@ impl World {
         options.runtime.report_profile(ShardProfile { shards, busiest_hosts, lookahead_ns, lookahead_limit });
     }
 
-    fn describe_lookahead_limit(&self, Assignment { host_shards, lookahead }: &Assignment) -> String {
+    fn describe_lookahead_limit(&self, Assignment { host_shards, lookahead, .. }: &Assignment) -> String {
         let couplings = self.network.list_couplings(&self.timeline, &self.faults.list_faults(), lookahead + 1);
         let get_shard = |host: HostId| host_shards[host.0 as usize];
         let crosses_shards = |coupling: &Coupling| get_shard(coupling.hosts[0]) != get_shard(coupling.hosts[1]);
@@ -77,7 +74,7 @@ impl World {
     /// Leaves the hosts of other shards to them. The supervisor has the totals of the set-up function.
     pub(crate) fn enter_shard(
         &mut self,
-        Assignment { host_shards, lookahead }: &Assignment,
+        Assignment { host_shards, lookahead, .. }: &Assignment,
         shard: u8,
         is_probe: bool,
     ) {

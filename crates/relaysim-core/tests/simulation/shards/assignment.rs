@@ -60,7 +60,8 @@ fn every_assignment_gives_the_hash_of_one_shard() {
         let host_shards = (0..expected.names.hosts.len() as u64)
             .map(|host| ((host * host + inputs.seed * host / 2) % 3) as u8)
             .collect();
-        let assignment = Some(ShardAssignment { host_shards, lookahead_ns: 20_000_000 });
+        let assignment =
+            Some(ShardAssignment { host_shards, lookahead_ns: 20_000_000, is_sparse: inputs.seed % 2 == 1 });
         let actual = run_shards(3, &Inputs { assignment, ..inputs.clone() }, &add_faulty_traffic);
         assert_equal_summaries(&actual, &expected, &format!("seed {}", inputs.seed));
     }
