@@ -27,6 +27,21 @@ their client send a value each second instead. Their hosts report progress at mo
 An invariant of one host is due when that host's hash chain has changed, which needs no hook in the executor. A filter runs in its sender's shard. Its
 closure is a block of the set-up function, so the detector of shared state finds one that counts the packets of two shards.
 
+## Filters that draw random numbers
+
+All filters and monitors of a shard ran on the test's thread, with its stream of entropy. So a filter that called `rand`, or iterated a new `HashSet`, gave another hash with another shard count.
+And a filter that read a static which hosts of other shards modify passed with 4 shards, and was `shared_static` with one.
+
+| Option | Drawback |
+| --- | --- |
+| A usage error if two shards modify one thread-local of the test | A monitor that creates a `HashMap` would forbid one in every filter |
+| A process for the filters of each sender | Filters would lose the test's statics, and the checks for a wrong copy assume one process of the test |
+| A thread of the test's process and a stream for each sender | Chosen. A filter no longer sees a thread-local that the set-up function has set |
+
+Two wrong guesses followed. ahash counts its hashers in a static, and foldhash has its state in one unless it has the feature `std`, which hashbrown omits. The build now moves both to the thread.
+And the seed of ahash's counter advanced the keys of whichever thread used ahash first. Other statics are covered by a rule: a shard publishes which guarded pages its checks have used and which it has
+modified, and a use and a modification in different shards are a usage error.
+
 ## One end for a pass
 
 | Option | Drawback |
@@ -35,7 +50,7 @@ closure is a block of the set-up function, so the detector of shared state finds
 | End every run one lookahead after the last client | A server that fails when its client leaves would fail tests that pass today |
 | A shard without a running client runs a tick only once a shard with one has reached it | Chosen. It costs slack between those two shards, and nothing where each shard has a client |
 
-A leader publishes one word per round. What a follower reads from it is the lesser of its epoch's last tick and the end, which does not depend on timing.
+A leader publishes one word [per tick](shard-rounds.md). What a follower reads from it is the lesser of its next tick and the end, which does not depend on timing.
 All shards then run the same final code as one shard does. That removed the saved summary of each shard's last client, and the client counts in the headers.
 
 **A wrong guess.** A follower advanced its clock to the end with one step, because no event was pending. But the check of a cancelled timer is no pending
@@ -123,8 +138,8 @@ A small seed of `udp-system` takes 0.07 core-seconds on one shard, and 0.9 on fo
 
 - `stale_table_reply` needs 1.6 times the seeds with 4 shards. Measure it on one shard with the generator's reactions delayed, to test the guess above.
 - Run `cargo xtask compare-shards` on full-size seeds, and on a third-party relay.
-- Filters and monitors share the test's random generators and thread-locals within a shard, so a filter that uses them depends on the shard count.
-- A filter or a monitor that reads its own copy of a static is not named if only other shards have modified it. The comparison with one shard reports it.
+- The counters of `ThreadId` and of `futures::select!` are statics of the test's process, so their values in a filter depend on the shard count.
+- A check's read of a static that the set-up function has used causes no fault, so it is not named if only other shards modify it. The comparison with one shard reports it.
 - A modified static of the test and another failure in the same tick can be reported in either order.
 - A trigger's expectation that counts several hosts misses the events of the last lookahead.
 - A short trigger for `isolate`, `loss`, `power_loss` or `suspend` needs those faults to be decided at the arrival of a packet, and not also at its sending.

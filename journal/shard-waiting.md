@@ -68,9 +68,10 @@ Bursts. A relay forwards a frame to hundreds of viewers in one tick, which takes
 on all shards together, and exchanging takes about half as long as their computing. Their only client also makes seven shards [followers](monitors.md). Giving that client a shard of its own,
 so that it never delays them, gained 8 and 13% in single runs on a busy machine, which is within its noise.
 
+[The cost of a round](shard-rounds.md) continues this entry.
+
 ## Open work
 
 - Heap growth pauses a shard for each huge page, which matters in short runs. Shards could fault in their next pages at common times, as they scan.
 - The arenas are 1 GiB apart, on small pages, and the profile suggests TLB misses at their headers: about 2% in `relay-chain`.
 - The prefetcher assumes that a shard has its cache to itself.
-- A shard without a client reads the status words of the others twice per round.
