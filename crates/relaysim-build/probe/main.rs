@@ -5,6 +5,7 @@
 mod crypto;
 mod linker;
 mod lock_edits;
+mod lto;
 mod original_directory;
 mod programs;
 mod source_edits;
@@ -27,7 +28,9 @@ fn main() -> io::Result<ExitCode> {
     if arguments.is_empty() {
         original_directory::run_build_script().unwrap_or_else(report_configuration)
     } else {
-        linker::run_linker(&arguments).unwrap_or_else(|| wrap_rustc(arguments))
+        lto::link_with_thin_lto(&arguments)
+            .or_else(|| linker::run_linker(&arguments))
+            .unwrap_or_else(|| wrap_rustc(arguments))
     }
 }
 
@@ -134,7 +137,7 @@ fn remap_mirror_paths(arguments: &mut Vec<OsString>) {
 
 fn create_command(arguments: &[OsString]) -> Command {
     let user_wrapper = env::var_os("RELAYSIM_USER_WRAPPER").filter(|path| !path.is_empty());
-    let mut words = user_wrapper.iter().chain(arguments);
+    let mut words = lto::adapt_command(user_wrapper.iter().chain(arguments).cloned().collect()).into_iter();
     let mut command = Command::new(words.next().expect("the first argument is the compiler"));
     original_directory::set_manifest_variables(command.args(words));
     command

@@ -59,7 +59,7 @@ mod tests {
             [("", true), ("lto = 'off'", true), ("lto = 'fat'", false), ("lto = true", false)]
         {
             let (mut manifest, overrides) = (toml::Table::new(), setting.parse().unwrap());
-            add_profile(&mut manifest, &overrides, Optimization::Quick, &BTreeSet::new(), &[]);
+            add_profile(&mut manifest, &overrides, Optimization::Quick, 1, &BTreeSet::new(), &[]);
             let variables = list_wrapper_variables(
                 Optimization::Quick,
                 uses_lto(&manifest, &overrides),

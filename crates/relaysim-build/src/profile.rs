@@ -9,6 +9,9 @@ use crate::BuildError;
 use crate::manifest::get_or_insert_table;
 
 pub(crate) const PROFILE_NAME: &str = "relaysim";
+/// A build of more packages gets thin LTO, whose runs take 2 to 4% longer. Fat LTO would occupy one core for over five
+/// minutes after each edit (journal/build-time.md).
+const MAX_FAT_LTO_PACKAGE_COUNT: usize = 200;
 
 /// Selects the defaults of `[profile.relaysim]`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,6 +76,7 @@ pub(crate) fn add_profile(
     manifest: &mut Table,
     overrides: &Table,
     optimization: Optimization,
+    package_count: usize,
     user_packages: &BTreeSet<&str>,
     logging_packages: &[String],
 ) {
@@ -124,7 +128,7 @@ pub(crate) fn add_profile(
         inherits = "release"
         opt-level = 3
         // 17% faster than no LTO, at three times the rebuild time (journal/speed.md).
-        lto = "fat"
+        lto = (if package_count > MAX_FAT_LTO_PACKAGE_COUNT { "thin" } else { "fat" })
         codegen-units = 1
         panic = "unwind"
         // A failure's backtrace is resolved from the archived executable alone.
@@ -144,14 +148,14 @@ mod tests {
     #[test]
     fn enabled_check_still_overrides_an_inherited_package_setting() {
         let (mut manifest, overrides) = (Table::new(), toml! { overflow-checks = true });
-        add_profile(&mut manifest, &overrides, Optimization::Quick, &["relay"].into(), &[]);
+        add_profile(&mut manifest, &overrides, Optimization::Quick, 1, &["relay"].into(), &[]);
         assert_eq!(manifest["profile"]["relaysim"]["package"]["relay"].get("overflow-checks"), Some(&true.into()));
     }
 
     #[test]
     fn inherited_override_of_a_logging_package_keeps_its_key() {
         let mut manifest = toml! { profile.release.package.log.opt-level = 1 };
-        add_profile(&mut manifest, &Table::new(), Optimization::Quick, &BTreeSet::new(), &["log@0.4.0".into()]);
+        add_profile(&mut manifest, &Table::new(), Optimization::Quick, 1, &BTreeSet::new(), &["log@0.4.0".into()]);
         assert_eq!(manifest["profile"]["relaysim"]["package"], toml! { log.debug-assertions = true }.into());
     }
 
@@ -180,6 +184,15 @@ mod tests {
     }
 
     #[test]
+    fn only_a_large_build_has_thin_lto() {
+        for (package_count, expected) in [(MAX_FAT_LTO_PACKAGE_COUNT, "fat"), (MAX_FAT_LTO_PACKAGE_COUNT + 1, "thin")] {
+            let mut manifest = Table::new();
+            add_profile(&mut manifest, &Table::new(), Optimization::Release, package_count, &BTreeSet::new(), &[]);
+            assert_eq!(manifest["profile"]["relaysim"]["lto"], expected.into());
+        }
+    }
+
+    #[test]
     fn user_settings_take_precedence() {
         let mut manifest = toml! {
             [profile.relaysim]
@@ -187,7 +200,7 @@ mod tests {
             overflow-checks = false
             package.codec.debug-assertions = false
         };
-        add_profile(&mut manifest, &Table::new(), Optimization::Release, &["codec", "relay"].into(), &[]);
+        add_profile(&mut manifest, &Table::new(), Optimization::Release, 1, &["codec", "relay"].into(), &[]);
         let profile = &manifest["profile"]["relaysim"];
         assert_eq!(profile["opt-level"], 1.into());
         assert_eq!(profile["debug"], "line-tables-only".into());

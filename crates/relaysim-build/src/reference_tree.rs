@@ -41,6 +41,10 @@ impl ReferenceTree {
         tree
     }
 
+    pub fn count_packages(&self) -> usize {
+        self.feature_sets.len()
+    }
+
     pub fn is_covered_by(&self, graph: &Metadata) -> bool {
         let packages = BTreeSet::from_iter(graph.packages.iter().map(format_package));
         self.feature_sets.keys().all(|package| packages.contains(package))

@@ -114,7 +114,14 @@ impl<'a> ShadowBuild<'a> {
         }
         let mut uses_lto = false;
         mirror.edit_manifest(workspace_root, |manifest| {
-            profile::add_profile(manifest, &overrides, optimization, &user_packages, &logging_packages);
+            profile::add_profile(
+                manifest,
+                &overrides,
+                optimization,
+                tree.count_packages(),
+                &user_packages,
+                &logging_packages,
+            );
             uses_lto = profile::uses_lto(manifest, &overrides);
         })?;
         let is_dynamic = requires_dynamic_linking(&packages, &targets)?;
@@ -138,8 +145,14 @@ impl<'a> ShadowBuild<'a> {
 
         programs.retain(|program| targets.iter().any(|target| program.is_listed_by(&target.package)));
         crate::programs::locked_versions::report_version_differences(&programs, &original_graph);
-        let artifacts =
-            compile::compile_tests(&self.cargo, &manifest_path, self.patch_config, self.facade_directory, &programs)?;
+        let artifacts = compile::compile_tests(
+            &self.cargo,
+            &manifest_path,
+            self.patch_config,
+            self.facade_directory,
+            &programs,
+            uses_lto,
+        )?;
         tree.verify_features(&artifacts, [&original_graph, &patched_graph], &patches)?;
         let linked_crates = crate::programs::linked_crates::read_linked_crates(&programs, &artifacts)?;
         let program_artifacts = if programs.is_empty() { &[][..] } else { &artifacts };

@@ -7,11 +7,13 @@ use std::process::Command;
 
 use crate::cargo::create_cargo_command;
 use crate::error::{BuildError, IoContext};
-use crate::filesystem::{read_or_empty, write_if_changed};
+use crate::filesystem::{hash_to_file_name, read_or_empty, write_if_changed};
 use crate::manifest::MANIFEST_FILE;
 use crate::resolve::LOCK_FILE;
 use crate::{BuildOptions, rustflags};
 
+const LOCK_EDITS: &str = include_str!("../probe/lock_edits.rs");
+const SOURCE_EDITS: &str = include_str!("../probe/source_edits.rs");
 const PROBE_MANIFEST: &str = r#"
 package = { name = "relaysim-probe", edition = "2024" }
 lib.path = "build.rs"
@@ -36,10 +38,11 @@ impl Toolchain {
         write_if_changed(&directory.join("build.rs"), include_str!("../probe/main.rs"))?;
         write_if_changed(&directory.join("crypto.rs"), include_str!("../probe/crypto.rs"))?;
         write_if_changed(&directory.join("linker.rs"), include_str!("../probe/linker.rs"))?;
+        write_if_changed(&directory.join("lto.rs"), include_str!("../probe/lto.rs"))?;
         write_if_changed(&directory.join("original_directory.rs"), include_str!("../probe/original_directory.rs"))?;
         write_if_changed(&directory.join("programs.rs"), include_str!("../probe/programs.rs"))?;
-        write_if_changed(&directory.join("lock_edits.rs"), include_str!("../probe/lock_edits.rs"))?;
-        write_if_changed(&directory.join("source_edits.rs"), include_str!("../probe/source_edits.rs"))?;
+        write_if_changed(&directory.join("lock_edits.rs"), LOCK_EDITS)?;
+        write_if_changed(&directory.join("source_edits.rs"), SOURCE_EDITS)?;
         // A git source in the configuration's `[patch]` is fetched unless it is locked.
         write_if_changed(&directory.join(LOCK_FILE), &read_or_empty(&workspace_root.join(LOCK_FILE))?)?;
         let create_command = |output_name: &str, target: Option<&str>| {
@@ -56,7 +59,10 @@ impl Toolchain {
         if !target_triple.ends_with("-linux-gnu") {
             return Err(BuildError::UnsupportedTarget { triple: target_triple });
         }
-        Ok(Self { target_triple, rustflags: rustflags::extend_user_flags(rustflags)?, ..host_toolchain })
+        let mut rustflags = rustflags::extend_user_flags(rustflags)?;
+        // Cargo does not compile a dependency again when the wrapper's edits of its source change.
+        rustflags.push(format!("--cfg=relaysim_edits_{}", hash_to_file_name([SOURCE_EDITS, LOCK_EDITS])));
+        Ok(Self { target_triple, rustflags, ..host_toolchain })
     }
 
     fn run_probe(mut command: Command, directory: &Path) -> Result<Self, BuildError> {

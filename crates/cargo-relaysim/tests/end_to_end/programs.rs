@@ -310,11 +310,11 @@ fn check_entry_count(output: CommandOutput) {
     output.assert_passed(1);
 }
 
-/// Runs one seed with fat LTO.
-fn run_with_lto(project: Project) -> CommandOutput {
+/// Runs one seed with `lto` in the profile.
+fn run_with_lto(project: Project, lto: &str) -> CommandOutput {
     let project = project.use_private_target_directory();
     let mut command = project.create_relaysim_command(&["run", "--seeds=0", "--message-format=json"]);
-    run_command(command.env("CARGO_PROFILE_RELAYSIM_LTO", "fat").env("CARGO_PROFILE_RELAYSIM_DEBUG", "0"))
+    run_command(command.env("CARGO_PROFILE_RELAYSIM_LTO", lto).env("CARGO_PROFILE_RELAYSIM_DEBUG", "0"))
 }
 
 #[test]
@@ -334,7 +334,7 @@ fn program_that_names_a_linkme_entry_lacks_foreign_ones() {
 #[test]
 #[should_panic(expected = "KNOWN BUG sections-of-other-programs:")]
 fn program_lacks_foreign_linkme_entries_with_lto() {
-    check_entry_count(run_with_lto(create_linkme_project("lto-entries", ["&str", ""], ENTRY_COUNT_CHECK)));
+    check_entry_count(run_with_lto(create_linkme_project("lto-entries", ["&str", ""], ENTRY_COUNT_CHECK), "fat"));
 }
 
 #[test]
@@ -375,7 +375,8 @@ fn function_that_two_binaries_define_equally_can_be_called() {
 #[test]
 fn function_that_two_binaries_define_equally_can_be_called_with_lto() {
     let project = create_two_programs("lto-binary-symbols", |_| [String::new(), PROGRAM_WITH_SYMBOL.into()]);
-    run_with_lto(project).assert_contains("building without LTO").assert_passed(1);
+    // Fat LTO rejects the duplicate by itself, and thin LTO does not.
+    run_with_lto(project, "thin").assert_contains("building without LTO").assert_passed(1);
 }
 
 #[test]

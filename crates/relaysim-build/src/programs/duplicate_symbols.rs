@@ -2,9 +2,12 @@
 
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::{fs, io};
 
 use cargo_metadata::{Artifact, Metadata};
+use object::ReadCache;
+use object::read::archive::{ArchiveFile, ArchiveSymbol};
 use object::{
     Architecture, Object, ObjectSection, ObjectSymbol, RelocationTarget, SectionIndex, SectionKind, SymbolKind,
 };
@@ -50,6 +53,37 @@ pub(crate) fn list_duplicate_symbols(
     Ok(duplicate_symbols)
 }
 
+/// Returns an unmangled name that the Rust code of two archives defines. Thin LTO would silently use one definition for both.
+///
+/// Bitcode has no other readable list of its symbols than the archive's index.
+pub(crate) fn find_duplicate_name(paths: &BTreeSet<&Path>) -> Result<Option<String>, BuildError> {
+    let mut names = BTreeSet::new();
+    for path in paths {
+        let reader = ReadCache::new(fs::File::open(path).with_path("read", path)?);
+        let list_names = || {
+            let archive = ArchiveFile::parse(&reader).ok()?;
+            let symbols = archive.symbols().ok()??.flatten().filter(|symbol| is_unmangled(symbol.name()));
+            let is_rust = |symbol: &ArchiveSymbol| {
+                archive.member(symbol.offset()).is_ok_and(|member| member.name().ends_with(b".rcgu.o"))
+            };
+            Some(BTreeSet::from_iter(
+                symbols.filter(is_rust).map(|symbol| String::from_utf8_lossy(symbol.name()).into_owned()),
+            ))
+        };
+        // The guard replaces functions on purpose.
+        let is_guard = path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"librelaysim_guard-"));
+        let mut archive_names = list_names().filter(|_| !is_guard).into_iter().flatten();
+        if let Some(name) = archive_names.find(|name| !names.insert(name.clone())) {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
+}
+
+fn is_unmangled(name: &[u8]) -> bool {
+    !(name.starts_with(b"_R") || name.starts_with(b"__") || name.contains(&b'.'))
+}
+
 /// Returns those of `symbols` that `executable` contains, with their addresses. Fails if the guard cannot trap the use of one.
 pub(crate) fn locate_functions(
     executable: &object::File<'_>,
@@ -86,7 +120,7 @@ fn list_definitions(archive: &[u8]) -> Vec<(String, DefinitionHashes)> {
             xxh3_64(&Vec::from_iter(sections.flat_map(|section| section.data())).concat())
         });
         for (name, section_index) in symbols.filter_map(|symbol| symbol.name().ok().zip(symbol.section_index())) {
-            if !(name.starts_with("_R") || name.starts_with("__") || name.contains('.')) {
+            if is_unmangled(name.as_bytes()) {
                 let section = hash_section(&file, section_index, MAX_REFERENCE_DEPTH).unwrap_or_default();
                 definitions.push((name.to_owned(), DefinitionHashes { file: *file_hash, section }));
             }
