@@ -9,6 +9,7 @@ use std::{env, fs};
 
 /// The exit code of rustc for an error in the source.
 const COMPILE_ERROR_CODE: i32 = 1;
+pub const METADATA_MESSAGE_END: &[u8] = b"\"emit\":\"metadata\"}\n";
 
 /// Returns `None` unless `arguments` compile such a crate for a simulation.
 pub fn compile_crate(arguments: &[OsString]) -> Option<io::Result<ExitCode>> {
@@ -47,7 +48,7 @@ pub fn compile_crate(arguments: &[OsString]) -> Option<io::Result<ExitCode>> {
 fn forward_after_metadata(messages: ChildStderr) -> io::Result<Option<Vec<u8>>> {
     let (mut reader, mut held_messages) = (BufReader::new(messages), Vec::new());
     while reader.read_until(b'\n', &mut held_messages)? > 0 {
-        if held_messages.ends_with(b"\"emit\":\"metadata\"}\n") {
+        if held_messages.ends_with(METADATA_MESSAGE_END) {
             io::copy(&mut held_messages.chain(reader), &mut io::stderr())?;
             return Ok(None);
         }

@@ -1,11 +1,13 @@
 //! Compiles `[[bin]]` targets as libraries, and links them to tests. `src/programs` is the other part.
 
+use super::crypto::METADATA_MESSAGE_END;
 use super::{create_command, find_joined_value, find_output_path, find_value};
 use std::ffi::OsString;
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
-use std::process::{Command, ExitCode};
+use std::process::{Command, ExitCode, Stdio};
 use std::sync::LazyLock;
-use std::{env, fs, io};
+use std::{env, fs, io, thread};
 
 /// A line of `RELAYSIM_PROGRAMS`.
 pub struct Program {
@@ -59,7 +61,7 @@ pub fn list_library_programs(arguments: &[OsString]) -> Vec<Program> {
     programs
 }
 
-/// Compiles the library of `arguments` and then `programs`, whose inputs cargo then tracks as the library's.
+/// Compiles the library of `arguments` and `programs`, whose inputs cargo then tracks as the library's.
 pub fn compile_with_programs(arguments: &[OsString], programs: &[Program]) -> io::Result<ExitCode> {
     // The library of a dependency can have the allocator, which only the mirror's files lack.
     let mirror_root = env::var("RELAYSIM_MIRROR_DIRECTORY").unwrap_or_default();
@@ -68,22 +70,50 @@ pub fn compile_with_programs(arguments: &[OsString], programs: &[Program]) -> io
         let mirrored_path = path.map(|path| format!("{mirror_root}{path}")).filter(|path| Path::new(path).exists());
         mirrored_path.map_or_else(|| argument.clone(), OsString::from)
     }));
-    if !create_command(&library_arguments).status()?.success() {
+    let mut library = create_command(&library_arguments).stderr(Stdio::piped()).spawn()?;
+    let mut messages = BufReader::new(library.stderr.take().expect("standard error is a pipe"));
+    // As cargo does with a dependent library, the programs start while rustc generates the library's code.
+    let has_metadata = forward_until_metadata(&mut messages)?;
+    if !has_metadata && !library.wait()?.success() {
         return Ok(ExitCode::FAILURE);
     }
     let get_dependency_path =
         |arguments: &[OsString]| find_output_path(arguments).expect("cargo names the output").with_extension("d");
-    let mut dependencies = fs::read_to_string(get_dependency_path(arguments))?;
-    for program in programs {
-        let arguments = program.convert_arguments(arguments)?;
+    let compile_program = |program: &Program| {
+        let arguments = program.convert_arguments(arguments, if has_metadata { "rmeta" } else { "rlib" })?;
         let mut command = create_command(&arguments);
         command.env("CARGO_BIN_NAME", program.binary_name).env("CARGO_CRATE_NAME", program.get_crate_name());
-        if !command.env("CARGO_PKG_NAME", program.package_name).status()?.success() {
+        Ok((command.env("CARGO_PKG_NAME", program.package_name).output()?, get_dependency_path(&arguments)))
+    };
+    let results = thread::scope(|scope| {
+        let threads = Vec::from_iter(programs.iter().map(|program| scope.spawn(|| compile_program(program))));
+        io::copy(&mut messages, &mut io::stderr())?;
+        threads.into_iter().map(|thread| thread.join().expect("it does not panic")).collect::<io::Result<Vec<_>>>()
+    })?;
+    if !library.wait()?.success() {
+        return Ok(ExitCode::FAILURE);
+    }
+    let mut dependencies = fs::read_to_string(get_dependency_path(arguments))?;
+    for (output, dependency_path) in results {
+        io::stderr().write_all(&output.stderr)?;
+        if !output.status.success() {
             return Ok(ExitCode::FAILURE);
         }
-        dependencies = merge_dependencies(&dependencies, &fs::read_to_string(get_dependency_path(&arguments))?);
+        dependencies = merge_dependencies(&dependencies, &fs::read_to_string(dependency_path)?);
     }
     fs::write(get_dependency_path(arguments), dependencies).map(|()| ExitCode::SUCCESS)
+}
+
+/// Copies rustc's `messages` to standard error, and returns true after the one that announces the crate's metadata.
+fn forward_until_metadata(messages: &mut impl BufRead) -> io::Result<bool> {
+    let mut line = Vec::new();
+    while messages.read_until(b'\n', &mut line)? > 0 {
+        io::stderr().write_all(&line)?;
+        if std::mem::take(&mut line).ends_with(METADATA_MESSAGE_END) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Saves the command that would link the program at `archive_path` alone. It names the archive of each crate that it uses.
@@ -121,10 +151,12 @@ impl Program {
     }
 
     /// Converts the arguments that compile the library to those that compile the program.
-    fn convert_arguments(&self, library_arguments: &[OsString]) -> io::Result<Vec<OsString>> {
+    fn convert_arguments(&self, library_arguments: &[OsString], library_extension: &str) -> io::Result<Vec<OsString>> {
         let output_path = find_output_path(library_arguments).expect("cargo names the output");
-        let library_path =
-            output_path.with_file_name(format!("lib{}.rlib", output_path.file_name().unwrap_or_default().display()));
+        let library_path = output_path.with_file_name(format!(
+            "lib{}.{library_extension}",
+            output_path.file_name().unwrap_or_default().display()
+        ));
         let library_suffix = find_joined_value(library_arguments, "extra-filename=").unwrap_or_default();
         // Cargo takes any metadata file as the library's.
         let mut arguments = Vec::from_iter(library_arguments.iter().map(|argument| match argument.to_str() {
