@@ -48,3 +48,18 @@ relays have fixed addresses.
 
 With the default profile (fat LTO, one codegen unit), the last crate of quic-relay had used 3 CPU-minutes when it was
 stopped. A run takes half a second, so these examples turn LTO off.
+
+## Published binaries in their production configuration
+
+These ran from temporary packages, because their builds take 8 to 17 minutes. Each seed ran twice, with equal hashes.
+
+| Binary | Scenario | Passed seeds |
+| --- | --- | --- |
+| moq-relay 0.17.10 | Six relays with certificate files and `runtime.workers = 4`. After a rotation, a viewer that trusts only the new authority joins. Without the rotation it fails | 20 of 20 |
+| moq-relay 0.16.0, as a [release](locked-releases.md) | The same, and then a rolling upgrade to 0.17.10, for 110 s | 4 of 4 |
+| turn-server 4.1.5 | Two servers with mimalloc, under the default fault profile | 20 of 20 |
+| rathole 0.5.0 | TCP and UDP tunnels under faults, and then a new service through a reload of the configuration | 40 of 40 |
+| shadowsocks-rust 1.25.0, as a release | TCP and UDP under faults, with a 2022 cipher. Its allocator is in its library | 40 of 40 |
+
+rathole and shadowsocks-rust had not been tried before. With inotify and the allocator rule in place, neither met an unsimulated call. Their failures
+were all in the build of releases, and that entry lists them.

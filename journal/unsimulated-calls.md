@@ -37,6 +37,7 @@ agreed at the first run. The test needs Linux 6.10, which reports `IN_OPEN` befo
 ## Open work
 
 - A scheduled change of a file, so that a rotation needs no `with_host` and works with any shards.
+- Receive timestamps are `ENOPROTOOPT`. A queued packet's `scheduled_ns` is the link of its queue, so the arrival time needs a store per delivery.
 - Pacing for TCP; an `fq` discipline that honours both options.
 - BPF for TCP listeners, and ancillary loads such as `SKF_AD_CPU`. The validator accepts a read of scratch memory before its store, which Linux rejects.
 - `SCM_TXTIME` without `SO_TXTIME` is accepted, and has no test. Linux returns `EINVAL`.
