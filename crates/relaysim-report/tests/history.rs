@@ -2,7 +2,7 @@
 
 use relaysim_format::{BuildId, Failure, FailureKind, Outcome, RunResult, RunSummary, SourceFingerprint, Verdict};
 use relaysim_report::CauseStatus::{New, Ongoing, Resolved, Unresolved};
-use relaysim_report::{Baseline, CampaignReport, CampaignSummary, TestHistory};
+use relaysim_report::{Baseline, CampaignReport, CampaignSummary, CauseKey, FailureRate, Recheck, TestHistory};
 use std::time::Duration;
 
 fn create_failure(location: &str, text_hash: Option<u32>) -> Failure {
@@ -49,6 +49,41 @@ fn only_new_passes_of_another_build_with_the_same_configuration_resolve_a_cause(
         let trend = &report.absent_causes[0].trend;
         assert_eq!((trend.status, trend.passed_count_since), expected);
         history.add_campaign(report.to_record());
+    }
+}
+
+#[test]
+fn recheck_resolves_a_cause_only_with_enough_passes_whose_faults_fired() {
+    let (failure, other_failure) = (create_failure("a.rs:1", Some(1)), create_failure("a.rs:2", Some(2)));
+    let create_outcome = |result: RunResult, event_count, unfired_fault_count| {
+        let mut summary = RunSummary { result, ..RunSummary::from_usage_error(String::new()) };
+        summary.counters.event_count = event_count;
+        Outcome { unfired_fault_count, ..Outcome::from_summary(&summary, Duration::ZERO, "worker").unwrap() }
+    };
+    // A rate of 4 of 4 needs 5 passes. The passes of the campaign resolve a cause of 6 seeds by themselves.
+    for (failure_count, last_outcome, is_complete, expected) in [
+        (1, create_outcome(RunResult::Passed, 9, 0), true, Resolved),
+        (1, create_outcome(RunResult::Passed, 9, 0), false, Unresolved),
+        (1, create_outcome(RunResult::Passed, 9, 1), true, Unresolved),
+        (1, create_outcome(RunResult::Passed, 0, 0), true, Unresolved),
+        (1, create_outcome(other_failure.into(), 9, 0), true, Unresolved),
+        (6, create_outcome(failure.clone().into(), 9, 0), true, Ongoing),
+    ] {
+        let mut history = TestHistory::default();
+        history.add_campaign(create_report("a", 100, &vec![failure.clone(); failure_count]).to_record());
+        let mut report = create_report("b", 100, &[]);
+        let (campaign, rate) =
+            (report.context.to_reference(report.build_id), FailureRate { failure_count: 4, seed_count: 4 });
+        let mut recheck = Recheck { is_complete, ..Recheck::new(CauseKey::from_failure(&failure), campaign, rate) };
+        (0..4).for_each(|_| recheck.add_outcome(&create_outcome(RunResult::Passed, 9, 0)));
+        recheck.add_outcome(&last_outcome);
+        report.rechecks.push(recheck);
+        report.apply_history(history);
+        assert_eq!(report.absent_causes[0].trend.status, expected, "{:?}", report.rechecks);
+        let baseline: Baseline = serde_json::from_value(serde_json::json!({ "campaigns": [report] })).unwrap();
+        let mut next_report = create_report("b", 100, &[]);
+        next_report.apply_history(baseline.find_history(&next_report).unwrap());
+        assert_eq!(next_report.absent_causes[0].trend.status, expected);
     }
 }
 
