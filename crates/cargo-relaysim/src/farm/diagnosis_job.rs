@@ -97,7 +97,7 @@ impl Job<'_> {
         let window = explanation.causality.as_ref().and_then(|causality| causality.decisive_window.as_ref());
         *decisive_window = window.map(|window| TimeWindow { start_ns: window.start_ns, end_ns: window.end_ns });
         match note_error(self.save_capture(bundle, &explanation), "There is no capture", notes)? {
-            Some(None) => notes.push("There is no capture: even its last part is too large".into()),
+            Some(None) => notes.push("There is no capture: even a short part is too large".into()),
             result => *capture = result.flatten(),
         }
         update.explanation = Some(explanation);
