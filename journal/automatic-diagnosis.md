@@ -51,3 +51,34 @@ The request is a second call after the submission, so the same call diagnoses a 
 | 1 of 100 | Over 500, so it is not run |
 
 A recheck runs twice that number, and at least 16. Only a pass in which every fault fired counts, so its runs have no cutoff.
+
+The first version ignored the other runs, and gave a false `resolved`. A bug needed the configuration of odd seeds, and failed 50 of 100. In the next build those
+seeds panicked earlier for another reason, so 8 even seeds passed, which sufficed. Such runs are not missing at random, and now count as failures in the test:
+at 50 of 100, 14 of 16 must pass. The cost is that a schedule whose trigger often does not fire proves nothing. The other cause hides the bug from the campaign's own seeds too, so its passes then resolve nothing either.
+
+## Measurements
+
+All on a farm of separate processes with a debug CLI, on a machine with a load average of 60 to 100, so the times are upper bounds.
+
+`udp-system` at the small size with three of its bugs at once, 8 workers, 4,000 seeds in 83 s, and the narrow planner. The diagnoses ended 13 s after a later
+`farm attach`, which was not at once. An earlier commit lacked `stale_table_reply`, and the next night's build lacked `deferred_table_write`.
+
+| Cause | Seeds | Necessary faults | New seeds that fail | Earlier commit | Next night, 1,000 seeds |
+| --- | --- | --- | --- | --- | --- |
+| `reused_channel` | 2,108 | 1 of 17: a restart of an edge | 41 of 100 | Has it | `ongoing` |
+| `stale_table_reply` | 358 | 3 of 71: a hold, a delay of the controller, a power loss of an origin | 100 of 100 | Lacks it, so the range is right | `ongoing` |
+| `deferred_table_write` | 952 | 3 of 145: three stops, one of the controller | 79 of 100 | Has it | `resolved`, 0 of 16 |
+| A stall that ended with the same fix | 8 | 4 of 149, with two stops of the controller | 14 of 100 | Has it | `resolved`, 0 of 74. The night's 171 passes would not have sufficed |
+
+A ledger and a profile-guided build of 29d8267f had one full-size `relay-chain` failure, at 174 s with 40 faults. After the upgrade, `farm diagnose` took 719 s with 6 workers and the wide planner.
+The two necessary faults were known after 5 s. Trials that removed or weakened them in vain took 400 s, the rates 220 s, and the branches 45 s.
+Its first capture exceeded 32 MiB. An eighth of that window had 3.6 MB and lost the start of the decisive window, so the length now follows from the measured size.
+
+## Open
+
+- The delay of a night's last verdict by diagnoses is bounded by the limit, but has not been timed. No diagnosis has run on more than 8 workers.
+- The lists of a lost planner run to their end. The ledger does not record which diagnosis a list belongs to, so a worker's token can also cancel the list of another diagnosis.
+- A client that dies between its submission and the request for diagnoses leaves a campaign without them, until `run` is repeated or `farm diagnose` is used.
+- Only the last 8 earlier builds are tried, all at once. A bisection would reach further back. `farm prune` deletes the builds of passing campaigns, which are the ones that a range needs.
+- The entries of the decisive window and the capture are two or three replays in sequence. One replay could write both.
+- The checker and the farm's simulation do not know diagnoses, so their runs turn them off.

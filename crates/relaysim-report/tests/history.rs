@@ -2,7 +2,9 @@
 
 use relaysim_format::{BuildId, Failure, FailureKind, Outcome, RunResult, RunSummary, SourceFingerprint, Verdict};
 use relaysim_report::CauseStatus::{New, Ongoing, Resolved, Unresolved};
-use relaysim_report::{Baseline, CampaignReport, CampaignSummary, CauseKey, FailureRate, Recheck, TestHistory};
+use relaysim_report::{
+    Baseline, CampaignReport, CampaignSummary, CauseKey, FailureRate, Recheck, RecheckResult, TestHistory,
+};
 use std::time::Duration;
 
 fn create_failure(location: &str, text_hash: Option<u32>) -> Failure {
@@ -66,7 +68,7 @@ fn recheck_resolves_a_cause_only_with_enough_passes_whose_faults_fired() {
         (1, create_outcome(RunResult::Passed, 9, 0), false, Unresolved),
         (1, create_outcome(RunResult::Passed, 9, 1), true, Unresolved),
         (1, create_outcome(RunResult::Passed, 0, 0), true, Unresolved),
-        (1, create_outcome(other_failure.into(), 9, 0), true, Unresolved),
+        (6, create_outcome(other_failure.into(), 9, 0), true, Unresolved),
         (6, create_outcome(failure.clone().into(), 9, 0), true, Ongoing),
     ] {
         let mut history = TestHistory::default();
@@ -84,6 +86,23 @@ fn recheck_resolves_a_cause_only_with_enough_passes_whose_faults_fired() {
         let mut next_report = create_report("b", 100, &[]);
         next_report.apply_history(baseline.find_history(&next_report).unwrap());
         assert_eq!(next_report.absent_causes[0].trend.status, expected);
+    }
+}
+
+#[test]
+fn runs_without_a_pass_can_hide_the_cause_of_a_recheck() {
+    let (failure, report) = (create_failure("a.rs:1", Some(1)), create_report("b", 1, &[]));
+    let rate = FailureRate { failure_count: 50, seed_count: 100 };
+    let recheck = Recheck::new(CauseKey::from_failure(&failure), report.context.to_reference(report.build_id), rate);
+    for (trial_count, run_count, pass_count, expected) in [
+        (16, 16, 8, RecheckResult::Inconclusive),
+        (16, 8, 8, RecheckResult::Inconclusive),
+        (16, 16, 13, RecheckResult::Inconclusive),
+        (16, 16, 14, RecheckResult::Absent),
+    ] {
+        let recheck = Recheck { is_complete: true, trial_count, run_count, pass_count, ..recheck.clone() };
+        assert_eq!(recheck.compute_result(), expected, "{recheck}");
+        assert!(recheck.to_string().contains(&format!("{} others", trial_count - pass_count)), "{recheck}");
     }
 }
 

@@ -23,10 +23,16 @@ pub struct Recheck {
     pub diagnosed_rate: FailureRate,
     /// Whether every run has ended.
     pub is_complete: bool,
+    /// The number of runs that were submitted.
+    #[serde(default)]
+    pub trial_count: u64,
     /// The number of runs with a result.
     pub run_count: u64,
     /// The number of those that failed with the cause.
     pub failure_count: u64,
+    /// The number of those that failed with another cause.
+    #[serde(default)]
+    pub other_failure_count: u64,
     /// The number of those that passed after every fault had fired.
     pub pass_count: u64,
 }
@@ -39,18 +45,29 @@ pub enum RecheckResult {
     Present,
     /// It lacks the cause, beyond chance.
     Absent,
-    /// Too few runs have passed with all faults.
+    /// Too few of its runs have passed with all faults.
     Inconclusive,
 }
 
 impl FailureRate {
-    /// Returns the number of passes without a failure that exclude this rate, by Fisher's exact test.
-    fn count_required_passes(self) -> Option<u64> {
-        let compute_probability = |pass_count: u64| {
-            let seed_counts = (0..self.failure_count).map(|index| self.seed_count.saturating_sub(index) as f64);
-            seed_counts.take(1000).map(|count| count / (count + pass_count as f64)).product::<f64>()
+    /// Returns whether the rate of `other` is lower beyond chance, by Fisher's exact test.
+    fn exceeds_rate(self, other: Self) -> bool {
+        let compute_log_binomial = |total: f64, count: u64| -> f64 {
+            (0..count).map(|index| ((total - index as f64).max(0.0) / (count - index) as f64).ln()).sum()
         };
-        (1..=MAX_REQUIRED_PASS_COUNT).find(|&pass_count| compute_probability(pass_count) < SIGNIFICANCE_LEVEL)
+        let seed_count = self.seed_count as f64 + other.seed_count as f64;
+        let failure_count = self.failure_count as f64 + other.failure_count as f64;
+        let log_total = compute_log_binomial(seed_count, other.seed_count);
+        let probabilities = (0..=other.failure_count).map(|count| {
+            let log_passes = compute_log_binomial(seed_count - failure_count, other.seed_count - count);
+            (compute_log_binomial(failure_count, count) + log_passes - log_total).exp()
+        });
+        probabilities.sum::<f64>() < SIGNIFICANCE_LEVEL
+    }
+
+    /// Returns the number of passes that exclude this rate, if no other run is among them.
+    fn count_required_passes(self) -> Option<u64> {
+        (1..=MAX_REQUIRED_PASS_COUNT).find(|&seed_count| self.exceeds_rate(Self { failure_count: 0, seed_count }))
     }
 }
 
@@ -69,39 +86,61 @@ impl Findings {
 impl Recheck {
     /// Creates a recheck without runs.
     pub fn new(cause: CauseKey, campaign: CampaignReference, diagnosed_rate: FailureRate) -> Self {
-        Self { cause, campaign, diagnosed_rate, is_complete: false, run_count: 0, failure_count: 0, pass_count: 0 }
+        let (is_complete, trial_count, run_count, failure_count, other_failure_count, pass_count) = Default::default();
+        Self {
+            cause,
+            campaign,
+            diagnosed_rate,
+            is_complete,
+            trial_count,
+            run_count,
+            failure_count,
+            other_failure_count,
+            pass_count,
+        }
     }
 
     /// Counts one run.
     pub fn add_outcome(&mut self, outcome: &Outcome) {
         self.run_count += 1;
         match &outcome.failure {
-            Some(failure) => self.failure_count += u64::from(self.cause.matches_cause(&CauseKey::new(failure))),
+            Some(failure) if self.cause.matches_cause(&CauseKey::new(failure)) => self.failure_count += 1,
+            Some(_) => self.other_failure_count += 1,
             // A trial whose schedule the test rejects is a pass without events.
             None => self.pass_count += u64::from(outcome.counters.event_count > 0 && outcome.unfired_fault_count == 0),
         }
     }
 
+    /// Returns the highest rate that its runs allow. Another failure, a fault that did not fire or a missing result can
+    /// be a consequence of the very seeds that would have had the cause, so each counts as a failure.
+    fn compute_highest_rate(&self) -> FailureRate {
+        let seed_count = self.trial_count.max(self.run_count).min(2 * MAX_REQUIRED_PASS_COUNT);
+        FailureRate { failure_count: seed_count.saturating_sub(self.pass_count), seed_count }
+    }
+
     /// Returns what its runs prove.
     pub fn compute_result(&self) -> RecheckResult {
-        match self.diagnosed_rate.count_required_passes() {
-            _ if self.failure_count > 0 => RecheckResult::Present,
-            Some(count) if self.is_complete && self.pass_count >= count => RecheckResult::Absent,
-            _ => RecheckResult::Inconclusive,
+        if self.failure_count > 0 {
+            RecheckResult::Present
+        } else if self.is_complete && self.diagnosed_rate.exceeds_rate(self.compute_highest_rate()) {
+            RecheckResult::Absent
+        } else {
+            RecheckResult::Inconclusive
         }
     }
 }
 
 impl Display for Recheck {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        let Self { campaign, diagnosed_rate, run_count, failure_count, pass_count, .. } = self;
+        let Self { campaign, diagnosed_rate, failure_count, .. } = self;
         if !self.is_complete {
             return write!(formatter, "the diagnosed schedule is running in {campaign}");
         }
+        let highest_rate = self.compute_highest_rate();
         write!(formatter, "the diagnosed schedule, which failed {diagnosed_rate} seeds, ")?;
-        write!(formatter, "fails {failure_count} of {run_count} in {campaign}")?;
-        if self.compute_result() == RecheckResult::Inconclusive {
-            write!(formatter, ", but only {pass_count} passed with every fault fired")?;
+        write!(formatter, "fails {failure_count} of {} in {campaign}", highest_rate.seed_count)?;
+        if let count @ 1.. = highest_rate.failure_count.saturating_sub(*failure_count) {
+            write!(formatter, ", and {count} others have another failure, an unfired fault or no result")?;
         }
         Ok(())
     }

@@ -101,12 +101,14 @@ impl CauseTrend {
             .filter(|earlier| earlier.campaign.build_id == campaign.build_id || self.status == CauseStatus::Resolved);
         self.recheck = recheck.cloned().map(Box::new).or(earlier_recheck);
         let result = self.recheck.as_deref().map(Recheck::compute_result);
+        // The other cause then hides it from the campaign's seeds too.
+        let is_hidden = self.recheck.as_ref().is_some_and(|recheck| recheck.other_failure_count > 0);
         match self.status {
             _ if result == Some(RecheckResult::Present) => {
                 (self.status, self.passed_count_since) = (CauseStatus::Ongoing, 0);
             }
             CauseStatus::Resolved => {}
-            _ if result == Some(RecheckResult::Absent) || self.is_absence_significant() => {
+            _ if result == Some(RecheckResult::Absent) || (!is_hidden && self.is_absence_significant()) => {
                 (self.status, self.resolved_in) = (CauseStatus::Resolved, Some(campaign.clone()));
             }
             _ => self.status = CauseStatus::Unresolved,
