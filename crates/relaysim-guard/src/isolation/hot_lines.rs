@@ -99,7 +99,11 @@ impl State {
                 add_sample(&mut hot_lines.thread_local_histories, uses).map(|index| &table.thread_locals[index]);
             let has_siblings = threads.has_sibling(threads.current);
             let compared_symbols = thread_local_guard.small_symbols.iter().copied().filter(|_| has_siblings);
-            let offsets = symbols.chain(compared_symbols).map(|symbol| threads.locate_variable(symbol).start);
+            // A comparison reads the whole variable, which can span two lines.
+            let ends = compared_symbols
+                .map(|symbol| threads.locate_variable(symbol))
+                .flat_map(|range| [range.start, range.end - 1]);
+            let offsets = symbols.map(|symbol| threads.locate_variable(symbol).start).chain(ends);
             // Code that takes the address of a thread-local reads the word at the thread pointer.
             hot_lines.thread_offsets = list_lines(offsets.chain([threads.pointer_offset]));
         });
