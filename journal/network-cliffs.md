@@ -54,7 +54,7 @@ or a deletion lowers. A host's bitmap is a negative cache per kind of request, s
 
 - With 12,000 hosts, a send still misses the cache for the sender's interface and mapping (4% of the time), and for the receiver's interface (2%). The executor knows
   the next hosts' turns, and could prefetch the first two.
-- None of these cases is in `benchmarks/` yet.
+- Of these cases, `benchmarks/` has only the first.
 - A send of 200 bytes is about 520 instructions, and a delivery 380. No part is above 45, apart from the payload's copy and hash. A cache per pair of hosts
   would save about 35 and add a cold line.
 - A TCP burst over a link with a bandwidth, or through a gateway, still becomes a packet per segment.

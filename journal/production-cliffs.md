@@ -5,57 +5,93 @@ The aim is at most twice the baseline beyond a case's own work, and three times 
 
 ## Figures
 
-`plain` is a UDP echo through two of 40 relays, with 160 clients and 5,000 sessions. User and system time with `--release`, in ns per delivery or call, with start-up: the median (range) of three rounds in which
-the builds alternate on one core. The machine (AMD family 25) had a load of about 100 on 32 cores, so **differences below 1.3x are noise**. The later build also preempts threads, which the earlier one did not.
+`plain` is a UDP echo through two of 40 relays, with 160 clients and 5,000 sessions. User and system time with `--release`, in ns per delivery, with start-up: the median (range) of three rounds on a
+32-core AMD EPYC sandbox that ran nothing else. "Now" is 734d2731 with a9948612 applied. Up to seven of its cases ran at once, and four of 29d8267f. Runs of 5 virtual seconds vary most, and **differences below 1.2x are noise**.
 
-| Case | d206ca7b | 43290e81 | Baseline | Ratio now |
-| --- | --- | --- | --- | --- |
-| `plain`, 10 s | 697 (545-727) | 707 (525-1,000) | | |
-| One thread in `recv_from` | 1,313 (1,222-1,646) | 1,202 (859-1,253) | `plain` | 1.7 |
-| 4 such threads | 1,959 (1,612-2,408) | 1,469 (1,286-1,551) | `plain` | **2.1** |
-| 16 | 2,918 (2,857-3,163) | 2,673 (2,265-3,224) | `plain` | **3.8** |
-| 64 | 3,388 (3,204-4,184) | 2,735 (2,673-2,939) | `plain` | **3.9** |
-| A crossbeam channel to one thread | 2,162 (2,040-2,253) | 2,263 (1,990-2,354) | `plain` | **3.2** |
-| That to 16 threads | 5,388 (4,918-5,653) | 5,551 (4,898-5,653) | `plain` | **7.9** |
-| A thread per session | 3,848 (3,283-3,939) | 3,202 (2,818-3,253) | `plain` | **4.5** |
-| 10,000 concurrent calls of `spawn_blocking` | 9,167 (8,100-11,633) | 7,467 (6,600-9,167) | 10 calls: 1,733 | **4.3** |
-| `with_host` on 2,040 hosts at each instant | 6,184 (6,000-6,204) | 6,816 (5,531-7,571) | No invariant: 1,122 | **6.1** |
-| A log marker, and three disabled statements per packet | 1,616 (1,444-1,636) | 1,444 (1,212-1,465) | No marker: 758 | 1.9 |
-| `plain`, 30 s | 689 (656-699) | 709 (599-729) | | |
-| 10,000 restarts | 709 (575-816) | 722 (599-883) | `plain` | 1.0 |
-| With 8 threads each | 1,766 (1,759-1,873) | 1,294 (883-1,749) | The restarts | 1.8 |
-| With 256 KiB in a static; 2.7 GB written | 2,763 (1,462-5,736) | 1,682 (1,502-1,699) | The restarts | **2.3** |
-| Of a program with tracing and metrics; 0.4 GB written | 1,699 (1,612-2,157) | 1,773 (1,391-1,993) | The restarts | **2.5** |
-| 1,000 restarts with tracing-appender; 59 MiB written | 1,639 (1,445-1,669) | 1,615 (1,495-2,094) | No restart: 803 | 2.0 |
-| 12,000 viewers | 1,334 (1,231-1,819) | 1,331 (1,271-1,385) | `plain` | 1.9 |
-| With gateways and access links | 1,534 (1,456-1,724) | 1,524 (1,487-1,727) | `plain` | 2.1 |
-| With logs, spans and metrics | 2,970 (2,896-3,224) | 2,953 (2,803-2,960) | `plain` | **4.2** |
-| `plain`, 300 s | | 612 (577-696) | | |
-| 12,000 viewers with gateways and access links | | 1,198 (1,117-1,214) | `plain` | 2.0 |
-| 12,000 viewers with logs, spans and metrics | | 2,179 (1,852-2,446) | `plain` | **3.6** |
+| Case | 29d8267f | Now | Baseline | Ratio | Own work | Beyond it |
+| --- | --- | --- | --- | --- | --- | --- |
+| `plain`, 600 s | | 490 (458-560) | | | | |
+| 12,000 viewers with gateways and access links, 600 s | | 854 (847-872) | 490 | 1.7 | | |
+| 12,000 viewers with logs, spans and metrics, 600 s | | 1,578 (1,503-1,876) | 490 | **3.2** | | |
+| 4 threads in `recv_from`, 5 s | 1,245 (1,184-1,388) | 1,163 (939-1,286) | 673 | 1.7 | 16 | 1.7 |
+| 16 | 1,245 (1,245-1,449) | 1,122 (1,041-1,776) | 673 | 1.7 | 96 | 1.5 |
+| 64 | 1,816 (1,796-2,041) | 1,612 (1,429-1,612) | 673 | 2.4 | 337 | 1.9 |
+| A crossbeam channel to one thread, 30 s | 1,475 (1,472-1,508) | 1,194 (1,090-1,548) | 542 | 2.2 | 42 † | **2.1** |
+| That to 16 threads, 5 s | 3,143 (2,918-3,184) | 1,918 (1,878-2,265) | 673 | 2.8 | 105 † | **2.7** |
+| A thread per session, 30 s | 1,625 (1,615-1,746) | 1,114 (1,017-1,244) | 542 | 2.1 | 80 | 1.9 |
+| `with_host` on 2,040 hosts at each instant, 5 s | 5,551 (5,388-5,673) | 3,653 (3,327-3,653) | 714 | 5.1 | 577 | **4.3** |
+| 10,000 restarts with 256 KiB in a static; **2.7 GB written** | 1,224 (1,140-1,251) | 1,331 (1,234-1,368) | 552 | 2.4 | 346 | 1.8 |
+| Of a program with tracing and metrics; 0.4 GB written | 1,284 (1,231-1,334) | 1,318 (1,288-1,592) | 552 | 2.4 | 383 | 1.7 |
+| 1,000 restarts with tracing-appender | | 1,197 (1,097-1,237) | 639 | 1.9 | | |
+| A log marker, and three disabled statements per packet | | 1,147 (1,140-1,174) | 528 | 2.2 | 549 | 1.1 |
+| 256 static counters per packet | | 1,101 (1,040-1,101) | 535 | 2.1 | 485 | 1.2 |
 
-No ratio excludes the case's own work. The relays' metrics and maps alone make 160 clients 2.8 times `plain` (one run). The process prefetch [gains 1.28x by itself](process-prefetch.md#results), and why this series does not show that is unknown.
-In one run each at d206ca7b, the cases of overlapping link rules, connected sockets, exhausted ports, faults among 12,000 hosts, statics and counting allocators were at most 1.6 times their baselines.
+The other former cliffs were at most 1.8 times their baselines in the same rounds:
+
+| Kind | Ratios |
+| --- | --- |
+| 160 overlapping link rules; 250, 600 and 3,000 connected sockets on a port | 0.9; 1.5, 1.4, 1.6 |
+| A full gateway; a host without free ports | 1.2; 0.8 |
+| Among 12,000 hosts: partitions; faults on all; a profile with domains; clients with counters | 1.2; 1.6; 1.7; 1.1 |
+| 4 of 256 counters; statics of 64 KiB and 1 MiB; a lazy table | 1.1; 1.3, 1.7; 1.1 |
+| With 100 µs links, a filter and an invariant: with 16 counters; with tracing and metrics | 1.7, 1.3; 1.4, 1.0 |
+| A thread-local of 64 KiB that nobody writes; that relays write; with 12,000 hosts | 1.0; 1.0; 1.2 |
+| A counting allocator | 1.5 |
+
+**Own work** is what the case adds to its baseline in a native program without sockets, as the median of three runs on another, busy machine of the same kind. That machine is slower, so the last column is optimistic
+by up to about 0.2. It counts the start of each thread (48 µs) and its own table of sessions, a lookup by name and a load per host, the fresh pages of a process, the construction and use of the subscriber and the
+metrics, the formatting of the statements, and atomic increments. † counts a send and a receive that never wait. With real threads on one core, crossbeam's spins alone take 8,000 and 9,600 ns of user time.
 
 `cargo xtask bench-cliffs` repeats the main kinds with a simpler program; [the manual](../docs/performance.md#threads-and-many-hosts) has its figures.
+
+## `with_host`
+
+A call took 240 ns, and takes 145. It no longer allocates for the name, saves no floating-point mode, and enters the guard once instead of three times. An invariant visits its hosts in the same order each time, so each host
+records its successor. That replaces the lookup of the name, and drives a prefetch. The first prefetch gave 1.6x with the rest. A second version added a stage for the guard's records, and gained nothing measurable.
+
+## Programs that nobody had tuned for
+
+Five programs in ordinary style, with JSON logs, metrics, 10 servers and 500 clients. One run each of the variants that alternated on one core of a busy machine:
+
+| Program | Variants against the simplest form | Finding |
+| --- | --- | --- |
+| An axum gateway with reqwest, moka, governor and arc-swap | 5,000 clients 1.06x; 100 servers 1.5x; 1,000 restarts 1.0x | No function of the simulator above 3% |
+| WebSocket rooms with broadcast and watch channels | 1 server or 10 clients: below 1x | With tungstenite 0.26, 70% is its own `memset` of the read buffer |
+| Framed ingest | `spawn_blocking` 1.5x; `block_in_place` 1.2x; rayon, a thread per record, a writer thread and logs 1.6 to 1.7x | **A file that is written, read and removed per record: 4.9x**, a quarter of it the log of unsynced directory changes. That is 18 µs per record, where the same calls take 24 µs on a real tmpfs |
+| A UDP relay with an actor per allocation | Four kinds of runtime 1.2 to 1.6x; 3,000 restarts 2.1x | A start traps three times on quanta's `cpuid`, and clears new pages |
+| A TLS proxy | 5,000 clients 4.4x; 300 restarts 11x | 80% is ring's arithmetic for the added handshakes, which `use_fast_crypto` replaces |
+
+With 5,000 clients, 500 to 1,000 servers and under 200,000 deliveries, the ingest and the relay took 1.4 to 2.2 times as long as with one server, and a quarter to half of that was system time.
 
 ## What stands in the way
 
 | Case | Profile |
 | --- | --- |
-| 12,000 viewers in production style | 30% is the relays' own loop with its maps and metrics, and 15% is prefetches that wait for the TLB. 900 MiB are resident |
-| Many threads | No part is above 10%. Each resumption has a cold stack page, thread-locals, descriptor and socket. In the channel cases, 9% was the count of spins for preemption |
-| `with_host` | About 0.3 µs for each of 20 calls per delivery: two switches of the thread pointer (21%), the host's name (18%) and the inspection's table (15%) |
-| A log marker | `core::fmt` |
-| Restarts | The writes of dead memory, and the program's own start |
+| 12,000 viewers in production style | 16% is misses in the relays' own hash tables, 15% prefetches that wait for memory, and 8% the middle of the viewers' futures. By estimate, a viewer's poll prefetches 110 lines |
+| A channel to threads | 20% is crossbeam and the relay. A wake of a futex is followed by its poll too soon for a prefetch, and each return after a switch of stacks is mispredicted |
+| `with_host` | Two writes of the thread pointer take 22 ns. The rest is about ten cache lines per host, and the scan displaces the relays' memory |
+| Restarts | Clearing new pages (20%), and the writes of dead memory |
+
+Attempts on the first case, each in one executable with a patched instruction or constant, in alternating slices:
+
+| Change | Gain |
+| --- | --- |
+| No object prefetcher, which loads the whole subscriber | 1.00x |
+| `prefetchnta` for the viewers' lines, to keep the relays' tables in the cache | 0.89 to 0.96x |
+| Prefetching the sender's interface with its turn | 1.01x |
+| That, and only the object's lines that differ among objects; or only those with a pointer | 1.02 to 1.06x; 1.04 to 1.05x. Not kept, because QUIC's objects were not measured |
+| Twelve lines at each end of a large future | 1.05 to 1.08x. The table above lacks it |
 
 ## Open work
 
 - **Dead memory in small blocks is still written.** Compression would shrink constant bytes, but by estimate takes longer than the write for anything with pointers. Discarding the chunks that have only dead blocks,
   and repeating the run with retention at an access, is exact. It needs an answer for output that has been streamed, snapshots and debuggers. Neither was built.
+- A restart leaves [up to 640 bytes](simulator-tables.md) in the simulator's tables, or 365 without a runtime.
+- `with_host` could leave the thread pointer alone if the build proved that the closure reaches no thread-local. A call for many hosts would also save the switches back.
 - **arc-swap's list of threads is shared by all processes,** so each store visits every thread of the run that has used the crate: 370 µs per host with 5,000 such hosts, against 0.4 µs with ten. A list per process would
   be unsafe for an `ArcSwap` that the test shares.
+- std's panic hook and its counter of thread IDs use the pager. While processes or threads keep starting, each switch copies them: 1.3 to 1.8%.
+- The end of a process compares each of its statics with the initial value: 5% of a run that restarts thousands of hosts.
 - `Runtime::new` and `chrono::Local` read system files, which gives each host a file system of 27 KiB.
 - Each line of output is a JSON frame: 0.8 µs and 3 ns per byte in a quick build, and the runner parses each.
 - `num_alive_tasks` of a host's own runtime lists the tasks of its process.
-- `Network` still has the methods that belong to a host's sockets and ports.
