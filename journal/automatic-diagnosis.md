@@ -60,8 +60,8 @@ at 50 of 100, 14 of 16 must pass. The cost is that a schedule whose trigger ofte
 
 All on a farm of separate processes with a debug CLI, on a machine with a load average of 60 to 100, so the times are upper bounds.
 
-`udp-system` at the small size with three of its bugs at once, 8 workers, 4,000 seeds in 83 s, and the narrow planner. The diagnoses ended 13 s after a later
-`farm attach`, which was not at once. An earlier commit lacked `stale_table_reply`, and the next night's build lacked `deferred_table_write`.
+`udp-system` at the small size with three of its bugs at once, 8 workers, and the narrow planner. The 4,000 seeds took 83 s; the diagnoses were not timed.
+An earlier commit lacked `stale_table_reply`, and the next night's build lacked `deferred_table_write`.
 
 | Cause | Seeds | Necessary faults | New seeds that fail | Earlier commit | Next night, 1,000 seeds |
 | --- | --- | --- | --- | --- | --- |
@@ -73,6 +73,9 @@ All on a farm of separate processes with a debug CLI, on a machine with a load a
 A ledger and a profile-guided build of 29d8267f had one full-size `relay-chain` failure, at 174 s with 40 faults. After the upgrade, `farm diagnose` took 719 s with 6 workers and the wide planner.
 The two necessary faults were known after 5 s. Trials that removed or weakened them in vain took 400 s, the rates 220 s, and the branches 45 s.
 Its first capture exceeded 32 MiB. An eighth of that window had 3.6 MB and lost the start of the decisive window, so the length now follows from the measured size.
+
+One diagnosis of a trivial test is about 550 trials in 13 lists, and took 10 s with 3 workers. An uploaded `relay-chain` failure with 2 shards went from 8 faults to 2.
+`SIGTERM` ended a planning worker in 0.1 s, and another had its job within a second.
 
 ## Open
 
