@@ -146,5 +146,6 @@ That is about 905 of 1,000 core-hours, and leaves just under a tenth to spare. T
 ## Open work
 
 - The cause has not been diagnosed on a farm: 29d8267f has no automatic diagnosis. The ledger was saved with `pg_dump` for that.
-- It is not known why seed 49220 needed a third execution after two passes. It lengthened the tail by 35 s.
+- Seed 49220 lengthened the tail by 35 s. Its third execution was probably a duplicate of the slow second one, and a seed with a holder got no lease for its verdict.
+  Three workers on one machine reproduced that. Two passes now revoke such a duplicate.
 - The recording proxy should stream downloads.

@@ -119,8 +119,20 @@ impl Scheduler {
                 Some(error) => self.add_failed_attempt(set_id, token, seed, error.into(), false),
                 None => self.get_set_mut(set_id).release_seeds(token, &(seed..=seed).into(), now_ms),
             }
+            self.revoke_needless_duplicates(set_id, seed);
         }
         (!rejected_seeds.is_empty()).then_some((lease_id, rejected_seeds))
+    }
+
+    /// Queues the open `seed` if its passes decide it. Its holders lack the last pass, so the fence would reject their
+    /// verdicts, and the seed would wait for their executions.
+    fn revoke_needless_duplicates(&mut self, set_id: ResultSetId, seed: u64) {
+        let (now_ms, result_set) = (self.state.clock.now_ms, self.get_set_mut(set_id));
+        let open_seed = &result_set.open_seeds[&seed];
+        let are_all_passes = open_seed.executions.len() > 1 && !open_seed.executions.iter().any(Execution::is_failure);
+        if are_all_passes && !result_set.needs_execution(seed, open_seed) {
+            result_set.revoke_seed(seed, now_ms);
+        }
     }
 
     /// Counting these as failed attempts bounds the executions of a seed that hangs in a different poll each time.

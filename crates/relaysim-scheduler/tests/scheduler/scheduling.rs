@@ -337,6 +337,22 @@ fn slow_duplicate_is_revoked_only_when_another_seed_waits() {
 }
 
 #[test]
+fn duplicate_is_revoked_once_two_passes_decide_its_seed() {
+    let fixture = Fixture::new(LONG_LEASES);
+    fixture.submit_sampled_seeds("7");
+    fixture.acquire_leases("b", 0);
+    let [first_id, second_id] = ["a", "b"].map(|worker| fixture.acquire_leases(worker, 1)[0].id);
+    fixture.send_result("a", first_id, create_provisional(create_outcome("a")));
+    fixture.step_clock(16 * MINUTE_MS);
+    let duplicate_id = fixture.acquire_leases("c", 1)[0].id;
+    fixture.send_result("b", second_id, create_provisional(create_outcome("b")));
+    assert!(!fixture.renew_lease("c", duplicate_id));
+    let [task] = fixture.acquire_leases("b", 1).try_into().unwrap();
+    assert_eq!(task.get_executions().len(), 2);
+    assert!(fixture.send_result("b", task.id, create_pass(7, "b")));
+}
+
+#[test]
 fn sampled_seed_runs_on_two_idle_workers_at_once() {
     let fixture = Fixture::new(LONG_LEASES);
     fixture.submit_sampled_seeds("7");
