@@ -48,7 +48,8 @@ A review of these rules found two inexact ones. Each has a corruption that passe
 
 - **The rate was limited by the machine.** The generator needs about 0.3 ms per verdict, so 50,000/s take 15 cores. `nice -5` changed nothing, because the kernel's autogroups divide the CPU by session.
 - The proxy used 78 s of CPU time for the 2.5 million verdicts, including its idle polls. That is 1.6 cores at 50,000/s, so it now has several threads.
-- The checker used 114 s of CPU time and 1.8 GiB for them. The coordinator needs about 50 µs per verdict of the final read, one page at a time. For 10^7, that extrapolates to 8 minutes each, and 7 GiB.
+- The checker used 114 s of CPU time and 1.8 GiB for them. The coordinator needs about 50 µs per verdict of the final read, one page at a time.
+  With parallel parsing, 10^7 passes of five campaigns without faults took 426 s, 224 s of CPU time and 4.6 GiB, at a load average of 120.
   Pages are now decoded beside the next read, and campaigns are read concurrently.
 - After an outage of the ledger, most leases of 6 s expired, and their passes ran again. No verdict was wrong, but a third of the results were rejected.
 
@@ -59,7 +60,7 @@ The simulation ran about 4,500 seeds with shards. Its profile is flat; the large
 
 ## Open
 
-- Run `run-peak-load.sh` on idle machines at 50,000 verdicts/s, with all faults on the stack, and time the checker on 10^7 verdicts.
+- Run `run-peak-load.sh` on idle machines at 50,000 verdicts/s, with all faults on the stack.
 - Any work of over 5 s within a transaction would still stall the farm on PostgreSQL.
 - The checker does not check the turn of a sharded campaign, or the status of a refused request.
 - A list of trials whose end no response shows counts as active for the rest of the history, which weakens `Fairness` between commands.
