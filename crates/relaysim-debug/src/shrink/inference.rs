@@ -6,10 +6,10 @@ use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
 /// The probabilities with which the necessary faults can fail as [`Variation::None`].
-const EXACT_RATES: [f64; 5] = [0.9, 0.9, 0.5, 0.15, 0.03];
-/// The same for the other variations, unless the failure depends on its time.
-const VARIED_RATES: [f64; 5] = [0.8, 0.5, 0.15, 0.04, 0.01];
-/// Factors of that for [`Variation::Earlier`] and [`Variation::Earliest`]. A final check fails at a fixed time.
+const EXACT_RATES: [f64; 4] = [0.9, 0.9, 0.4, 0.1];
+/// The factors by which other times or another seed can lower that.
+const VARIATION_FACTORS: [f64; 4] = [0.9, 0.6, 0.2, 0.04];
+/// Further factors for [`Variation::Earlier`] and [`Variation::Earliest`]. A final check fails at a fixed time.
 const SHIFT_FACTORS: [[f64; 2]; 4] = [[1.0, 1.0], [1.0, 1.0], [1.0, 0.1], [0.001, 0.001]];
 const PREFIX_RATE: f64 = 0.95;
 /// The probability that other faults than the necessary ones give the same cause.
@@ -74,6 +74,12 @@ pub(super) struct Hypothesis {
 /// By [`Variation`]: the numbers of trials without and with the failure, among those with the faults of a hypothesis.
 type Counts = [[u32; 2]; VARIATION_COUNT];
 
+/// Returns the number of first faults that are known not to give the failure alone.
+pub(super) fn find_longest_passing_prefix(history: &[Observation]) -> usize {
+    let passes = history.iter().filter(|other| !other.has_failure && other.selection.variation == Variation::Prefix);
+    passes.map(|pass| pass.selection.faults.count_ones(..)).max().unwrap_or_default()
+}
+
 /// Returns `count` hypotheses from the posterior distribution, which it selects among `draw_count` from the prior one.
 pub(super) fn draw_hypotheses(
     groups: &FaultGroups,
@@ -102,9 +108,11 @@ pub(super) fn draw_hypotheses(
     }));
     let explicable_passes = FixedBitSet::from_iter(missing_faults.iter().positions(|faults| !faults.is_empty()));
 
+    // Few unrestricted guesses would end with a fault that the prefixes allow.
+    let rankings = groups.restrict_rankings(find_longest_passing_prefix(history).min(groups.fault_count - 1));
     let (mut log_likelihoods, mut trials) = (FxHashMap::default(), FixedBitSet::new());
     let draws = Vec::from_iter((0..draw_count).map(|draw_index| {
-        let (mut faults, mut log_weight) = (groups.draw_faults(rng), 0.0);
+        let (mut faults, mut log_weight) = (groups.draw_faults(&rankings, rng), 0.0);
         trials.clone_from(&trials_by_fault[faults[0]]);
         faults[1..].iter().for_each(|&fault| trials.intersect_with(&trials_by_fault[fault]));
         // No guess would hit all faults of a failure that needs many.
@@ -131,22 +139,18 @@ pub(super) fn draw_hypotheses(
 /// Draws the rates of a hypothesis from their posterior distribution. Also returns the logarithm of the factor by which
 /// its faults make the results likelier than [`BACKGROUND_RATE`] does.
 fn draw_rates(counts: &Counts, rng: &mut fastrand::Rng) -> ([f64; VARIATION_COUNT], f64) {
-    let compute_log_ratio = |counts: &[[u32; 2]], rates: &[f64]| -> f64 {
-        let terms =
-            counts.iter().zip(rates).filter(|(counts, _)| **counts != [0; 2]).map(|(&[passes, failures], rate)| {
-                f64::from(passes) * (1.0 - rate).ln() + f64::from(failures) * (1.0 + rate / BACKGROUND_RATE).ln()
-            });
-        terms.sum()
-    };
-    let exact_rates = EXACT_RATES.map(|rate| (rate, compute_log_ratio(&counts[..2], &[PREFIX_RATE, rate])));
-    let varied_rates = itertools::iproduct!(VARIED_RATES, SHIFT_FACTORS).map(|(rate, factors)| {
-        let rates = [rate, rate * factors[0], rate * factors[1]];
-        (rates, compute_log_ratio(&counts[2..], &rates))
-    });
-    let (exact_rates, exact_log_ratio) = resample_items(&exact_rates, 1, rng);
-    let (varied_rates, varied_log_ratio) = resample_items(&Vec::from_iter(varied_rates), 1, rng);
-    let [seed_rate, earlier_rate, earliest_rate] = varied_rates[0];
-    ([PREFIX_RATE, exact_rates[0], seed_rate, earlier_rate, earliest_rate], exact_log_ratio + varied_log_ratio)
+    let models =
+        itertools::iproduct!(EXACT_RATES, VARIATION_FACTORS, SHIFT_FACTORS).map(|(rate, factor, shift_factors)| {
+            let [earlier_rate, earliest_rate] = shift_factors.map(|shift_factor| rate * factor * shift_factor);
+            let rates = [PREFIX_RATE, rate, rate * factor, earlier_rate, earliest_rate];
+            let terms =
+                counts.iter().zip(rates).filter(|(counts, _)| **counts != [0; 2]).map(|(&[passes, failures], rate)| {
+                    f64::from(passes) * (1.0 - rate).ln() + f64::from(failures) * (1.0 + rate / BACKGROUND_RATE).ln()
+                });
+            (rates, terms.sum())
+        });
+    let (rates, log_ratio) = resample_items(&Vec::from_iter(models), 1, rng);
+    (rates[0], log_ratio)
 }
 
 /// Selects `count` of `items`, which come with the logarithms of their weights. Also returns that of the mean weight.

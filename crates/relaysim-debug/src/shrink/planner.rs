@@ -4,7 +4,7 @@
 //! has ended would have stopped the round, so later trials count only on its pass. Concurrent ones also count on
 //! beating it. So one job gets safe steps in sequence, and hundreds get bold and safe ones together.
 
-use super::inference::{Hypothesis, Observation, Selection, Variation, draw_hypotheses};
+use super::inference::{Hypothesis, Observation, Selection, Variation, draw_hypotheses, find_longest_passing_prefix};
 use super::ranking::FaultGroups;
 use super::subsets::{create_set, list_subsets};
 use itertools::Itertools;
@@ -123,8 +123,7 @@ fn list_prefixes(
     hypotheses: &[Hypothesis],
     job_count: usize,
 ) -> Vec<PlannedTrial> {
-    let passes = history.iter().filter(|other| !other.has_failure && other.selection.variation == Variation::Prefix);
-    let lengths = passes.map(|pass| pass.selection.faults.count_ones(..) + 1).max().unwrap_or(1)..fault_count;
+    let lengths = find_longest_passing_prefix(history) + 1..fault_count;
     // Equal parts of the lengths bound the number of rounds if the hypotheses are wrong.
     let even_lengths = (0..HYPOTHESIS_COUNT).map(|index| lengths.start + index * lengths.len() / HYPOTHESIS_COUNT);
     let likely_lengths = hypotheses.iter().filter_map(|hypothesis| hypothesis.faults.iter().copied().max());

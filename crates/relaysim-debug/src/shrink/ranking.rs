@@ -77,9 +77,16 @@ impl FaultGroups {
         Self { fault_count: indices.len(), rankings, by_host, groups, own_groups, end_times }
     }
 
-    /// Guesses the necessary faults. The first of them starts last.
-    pub(super) fn draw_faults(&self, rng: &mut fastrand::Rng) -> Vec<usize> {
-        let ranking = &self.rankings[rng.usize(..self.rankings.len())];
+    /// Returns the rankings without the faults before `first_fault`.
+    pub(super) fn restrict_rankings(&self, first_fault: usize) -> Vec<Vec<usize>> {
+        let restrict_ranking =
+            |ranking: &Vec<usize>| ranking.iter().copied().filter(|&fault| fault >= first_fault).collect_vec();
+        self.rankings.iter().map(restrict_ranking).filter(|ranking| !ranking.is_empty()).collect()
+    }
+
+    /// Guesses the necessary faults. The one that starts last is from one of `rankings`.
+    pub(super) fn draw_faults(&self, rankings: &[Vec<usize>], rng: &mut fastrand::Rng) -> Vec<usize> {
+        let ranking = &rankings[rng.usize(..rankings.len())];
         let mut faults = vec![ranking[draw_rank(rng, ranking.len())]];
         while rng.f64() < CONTINUATION_PROBABILITIES[usize::from(faults.len() > 1)] {
             let other_fault = faults[rng.usize(..faults.len())];
