@@ -1,11 +1,11 @@
 //! Removes most faults of a schedule in few rounds of trials. journal/wide-search.md has the design.
 
-use super::Shrinker;
 use super::candidate::{self, Candidate};
 use super::inference::{Observation, Selection, Variation};
 use super::planner::{MAX_JOB_COUNT, PlanSettings, PlannedTrial, plan_round};
 use super::ranking::{FaultGroups, list_started_faults};
 use super::trial::count_stragglers;
+use super::{MAX_FINE_FAULT_COUNT, Shrinker};
 use crate::cutoff::{estimate_cost, estimate_end_times, get_cutoff};
 use crate::{BundleLoader, DebugError};
 use fixedbitset::FixedBitSet;
@@ -17,10 +17,12 @@ use std::time::Duration;
 
 /// The cost in runs that can be spent without progress before prefixes are tried.
 const PREFIX_COST: f64 = 2.0;
-/// The range of [`PlanSettings::chunk_count`]. It grows after each [`STAGE_COST`] without progress.
+/// The range of [`PlanSettings::chunk_count`]. It grows with each stage that ends without progress.
 const CHUNK_COUNTS: [usize; 4] = [16, 64, 256, 1024];
-/// In runs. A stage also has at least half a run per job.
+/// In runs of the smallest failure.
 const STAGE_COST: f64 = 40.0;
+/// A stage gets up to this many times the runs if those are shorter than the original.
+const MAX_STAGE_FACTOR: f64 = 8.0;
 /// After a failure, a round awaits the running trials that end within this fraction of that one's cost.
 const GRACE_FRACTION: f64 = 0.25;
 
@@ -48,7 +50,7 @@ pub(super) fn remove_fault_groups(shrinker: &mut Shrinker<'_>) -> Result<(), Deb
             rebase_history(&mut history, selection, &indices, &bundle);
             stage_cost = if selection.variation == Variation::Prefix { stage_cost } else { 0.0 };
             shrinker.adopt_failure(bundle)?;
-        } else if trials.is_empty() || stage_cost >= STAGE_COST.max(job_count.get() as f64 / 2.0) {
+        } else if trials.is_empty() || stage_cost >= compute_stage_cost(shrinker, indices.len(), job_count) {
             if chunk_count >= indices.len() {
                 break;
             }
@@ -56,6 +58,20 @@ pub(super) fn remove_fault_groups(shrinker: &mut Shrinker<'_>) -> Result<(), Deb
         }
     }
     Ok(())
+}
+
+/// Returns the cost without progress after which a stage ends. With few faults, one round of all jobs covers the options.
+fn compute_stage_cost(shrinker: &Shrinker<'_>, fault_count: usize, job_count: NonZeroUsize) -> f64 {
+    if fault_count <= MAX_FINE_FAULT_COUNT {
+        return STAGE_COST.max(job_count.get() as f64 / 2.0);
+    }
+    let [original_cost, cost] =
+        [shrinker.original, &shrinker.smallest].map(|bundle| estimate_run_cost(bundle.summary.end_time_ns));
+    STAGE_COST.max(job_count.get() as f64) * (original_cost / cost).clamp(1.0, MAX_STAGE_FACTOR)
+}
+
+fn estimate_run_cost(failure_time_ns: u64) -> f64 {
+    estimate_cost(get_cutoff(Duration::from_nanos(failure_time_ns))).as_secs_f64()
 }
 
 /// Returns the best failure of `trials`, and adds their results to `history`. `indices` has the started faults.
@@ -103,8 +119,7 @@ fn run_round<'a>(
 
 /// Returns the product of the started faults and the cost of a run, which the search minimizes.
 fn measure_size(outcome: &Outcome) -> f64 {
-    let cost = estimate_cost(get_cutoff(Duration::from_nanos(outcome.end_time_ns)));
-    (outcome.fault_count - outcome.unfired_fault_count) as f64 * cost.as_secs_f64()
+    (outcome.fault_count - outcome.unfired_fault_count) as f64 * estimate_run_cost(outcome.end_time_ns)
 }
 
 /// Makes `history` relative to `bundle`, the failure of `selection`. `indices` has the faults that had started before.
