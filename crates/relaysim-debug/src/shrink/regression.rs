@@ -73,7 +73,9 @@ pub fn recommend_schedule(
     let schedules = [&original.schedule].into_iter().chain(&similar_schedules);
     let mut rates = trials.measure_failure_rates(schedules.map(|schedule| (schedule, original)));
     let original_rate = rates.next().expect("each schedule has a rate")?;
-    let recommendation = if result.failure_rate.is_reliable(original_rate) {
+    let is_no_worse =
+        original_rate.failure_count > 0 && result.failure_rate.to_fraction() >= original_rate.to_fraction();
+    let recommendation = if is_no_worse || result.failure_rate.is_reliable(original_rate) {
         Some(Recommendation::Smallest)
     } else {
         let similar_rates = similar_schedules.iter().zip(rates).map(|(schedule, rate)| Ok((schedule.clone(), rate?)));

@@ -2,7 +2,7 @@
 
 use super::FailureRate;
 use super::candidate::Candidate;
-use crate::cutoff::get_cutoff;
+use crate::cutoff::{estimate_cost, get_cutoff};
 use crate::{BundleLoader, DebugError, TrialExecutor, TrialList, TrialResult, TrialTarget};
 use itertools::Itertools;
 use relaysim_format::{Bundle, FaultSchedule, Outcome, RunSummary};
@@ -128,10 +128,11 @@ impl<'a> TrialRunner<'a> {
         job_count: usize,
     ) -> Vec<(Candidate, u64)> {
         // With another seed, any fault can be the cause, even one that follows this failure.
-        let failure_time = Duration::from_nanos(summary.end_time_ns.max(1));
+        let failure_time = Duration::from_nanos(summary.end_time_ns);
         let cutoff = get_cutoff(2 * schedule.faults.iter().map(|fault| fault.at).fold(failure_time, Duration::max));
         let candidate = Candidate { schedule: schedule.clone(), cutoff };
-        let event_count = summary.counters.event_count as f64 * cutoff.div_duration_f64(failure_time);
+        let event_count =
+            summary.counters.event_count as f64 * estimate_cost(cutoff).div_duration_f64(estimate_cost(failure_time));
         let seed_count = ((RATE_EVENT_COUNT / event_count) as u64).max(job_count as u64 / 4);
         let offsets = 0..seed_count.clamp(RATE_SEED_COUNT_LIMITS.0, RATE_SEED_COUNT_LIMITS.1);
         let first_seed = self.context.target.spec.seed.wrapping_add(NEW_SEED_OFFSET);

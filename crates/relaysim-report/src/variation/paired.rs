@@ -11,7 +11,7 @@ use std::ops::Range;
 const MAX_FACTOR: f64 = 1e30;
 
 /// The values with one name that one run recorded. Within a bucket, they count as evenly spread.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct SeedValues {
     pub count: f64,
     sum: f64,
@@ -122,6 +122,9 @@ impl<'a> Pairs<'a> {
         let [old, new] = [0, 1].map(|side| {
             find_threshold(f64::NEG_INFINITY, f64::INFINITY, |threshold| compute_fraction(side, threshold) >= fraction)
         });
+        if self.pairs.iter().all(|[first, second]| first == second) {
+            return Change::new(old, new, [0.0; 2]);
+        }
         // One value is the least uncertainty of a rank. The largest value would otherwise seem to have none.
         let min_error = 1.0 / self.pairs.iter().map(|[old, _]| old.count).sum::<f64>();
         let compute_radius = |threshold| {

@@ -63,10 +63,10 @@ fn compare_gives_both_builds_the_same_faults_here_and_on_a_farm() {
         let arguments = ["compare", "periodic", "--old=./0", "--seeds=9000..9016", "--parameter=has_faults=true"];
         farm.run_relaysim(&[&arguments, options].concat())
     };
-    run_compare(&["--new=./0", "--max-increase=start_ms.mean=0%"])
+    run_compare(&["--new=./0", "--max-increase=start_ms.p50=0%"])
         .assert_exit_code(0)
         .assert_contains("16 seeds compared with equal faults (16 with equal traces)")
-        .assert_contains("--max-increase start_ms.mean=0%: met");
+        .assert_contains("--max-increase start_ms.p50=0%: met");
     run_compare(&["--new=./1", "--max-increase=start_ms.p90=5%", "--max-decrease=start_ms.mean=0"])
         .assert_exit_code(1)
         .assert_contains("+10% (+10% to +10%) *")
