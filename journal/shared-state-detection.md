@@ -56,6 +56,9 @@ points to a byte buffer, is exempt now. `strong_count` of a declared value still
 
 - Stand-in signatures depended on a run-wide table: see [fast cryptography](fast-cryptography.md).
 - The review for it found glibc's `rand` and `drand48`, whose state it does not watch. Each process now has its own.
+- The comparison of shard counts, not the detector, found that moq-relay had another hash for each count. aws-lc's statics are shared and not watched, and its one-time test of `getrandom` drew a byte
+  from the stream of the first host in each shard. Every later key and connection ID of that host differed. A breakpoint in the guard's entropy showed the extra request. Requests of one byte with
+  `GRND_NONBLOCK` now have a stream of their own in each thread. A constant would hang a program that samples with them. Isolating aws-lc's statics was not tried.
 
 ## Cost
 

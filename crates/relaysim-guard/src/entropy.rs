@@ -15,6 +15,21 @@ static SIDE_SEED: AtomicU64 = AtomicU64::new(0);
 /// A new thread is drawing from `PROCESS_STREAM`.
 static IS_SEEDING: AtomicBool = AtomicBool::new(false);
 
+thread_local! {
+    /// The state of the stream of [`serve_getrandom`] for probes.
+    static PROBE_STREAM: AtomicU64 = const { AtomicU64::new(0) };
+}
+
+/// aws-lc and BoringSSL test the call once, with one byte and `GRND_NONBLOCK`, and all hosts share their result. Such a
+/// request must not advance the stream of a process, because the shard count decides which process makes it.
+pub(crate) fn serve_getrandom(buffer: &mut [u8], flags: u32) {
+    if buffer.len() == 1 && flags == libc::GRND_NONBLOCK && get_selected_heap() != HeapKind::Side {
+        PROBE_STREAM.with(|stream| draw_bytes(stream, buffer));
+    } else {
+        fill_entropy(buffer);
+    }
+}
+
 pub fn fill_entropy(buffer: &mut [u8]) {
     if get_selected_heap() == HeapKind::Side {
         draw_bytes(&SIDE_STREAM, buffer);
@@ -59,6 +74,7 @@ pub fn seed_thread(seed: u64) {
     let mut stream = fastrand::Rng::with_seed(seed);
     PROCESS_STREAM.store(stream.u64(..), Relaxed);
     fastrand::seed(stream.u64(..));
+    PROBE_STREAM.with(|state| state.store(stream.u64(..), Relaxed));
     // std draws its keys once. Drawing them here keeps them independent of which code creates the first map.
     IS_SEEDING.store(true, Relaxed);
     black_box(std::hash::RandomState::new());

@@ -59,7 +59,7 @@ unsafe fn serve_call(number: c_long, arguments: [usize; 4]) -> CallResult {
     unsafe {
         match number {
             SYS_getrandom => {
-                entropy::fill_entropy(&mut *locate_buffer(first, second));
+                entropy::serve_getrandom(&mut *locate_buffer(first, second), third as u32);
                 Ok(second)
             }
             SYS_gettimeofday => {

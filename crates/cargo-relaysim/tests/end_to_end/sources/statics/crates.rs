@@ -166,8 +166,19 @@ fn filters_and_checks_use_generators(sim: &mut Sim) {
 }
 
 /// Reports what a client gets from the statics that hosts share or must not repeat, as an error message.
-fn report_process_values(sim: &mut Sim) {
-    sim.add_client("reporter", async { Err::<(), _>((sleep(DELAY).await, read_process_values()).1) });
+fn report_process_values(sim: &mut Sim, prepare_process: fn()) {
+    sim.add_client("reporter", async move { Err::<(), _>((sleep(DELAY).await, prepare_process(), read_process_values()).2) });
+}
+
+/// aws-lc makes such a request in the first process that uses it.
+fn probe_getrandom() {
+    unsafe extern "C" {
+        fn getrandom(byte: &mut u8, length: usize, flags: u32) -> isize;
+    }
+    const GRND_NONBLOCK: u32 = 1;
+    let mut bytes = [0; 16];
+    bytes.iter_mut().for_each(|byte| assert_eq!(unsafe { getrandom(byte, 1, GRND_NONBLOCK) }, 1));
+    assert!(BTreeSet::from(bytes).len() > 8, "{bytes:?}");
 }
 
 fn read_process_values() -> impl std::fmt::Debug {
@@ -177,12 +188,12 @@ fn read_process_values() -> impl std::fmt::Debug {
 
 #[relaysim::test]
 fn values_of_a_single_process(sim: &mut Sim) {
-    report_process_values(sim);
+    report_process_values(sim, probe_getrandom);
 }
 
 #[relaysim::test]
 fn values_after_other_processes(sim: &mut Sim) {
-    report_process_values(sim);
+    report_process_values(sim, || {});
     add_servers(sim, |_| drop(read_process_values()));
 }
 
