@@ -51,8 +51,8 @@ define_functions! {
     symlink: (target, path) => SYS_symlinkat[target, WORKING_DIRECTORY, path, 0];
     fchmodat: (directory, path, mode) => SYS_fchmodat[directory, path, mode, 0];
     chmod: (path, mode) => SYS_fchmodat[WORKING_DIRECTORY, path, mode, 0];
-    fchownat: (directory, path) => SYS_fchownat[directory, path, 0, 0];
-    chown, lchown: (path) => SYS_fchownat[WORKING_DIRECTORY, path, 0, 0];
+    fchownat: (directory, path, owner, group) => SYS_fchownat[directory, path, owner, group];
+    chown, lchown: (path, owner, group) => SYS_fchownat[WORKING_DIRECTORY, path, owner, group];
     utimensat: (directory, path, times, flags) => SYS_utimensat[directory, path, times, flags];
     truncate, truncate64: (path, length) => SYS_truncate[path, length, 0, 0];
     chdir: (path) => SYS_chdir[path, 0, 0, 0];
@@ -74,7 +74,7 @@ define_functions! {
     fchdir: (descriptor) => SYS_fchdir[descriptor, 0, 0, 0];
     fsync, fdatasync: (descriptor) => SYS_fsync[descriptor, 0, 0, 0];
     syncfs: (descriptor) => SYS_syncfs[descriptor, 0, 0, 0];
-    fchown: (descriptor) => SYS_fchown[descriptor, 0, 0, 0];
+    fchown: (descriptor, owner, group) => SYS_fchown[descriptor, owner, group, 0];
     inotify_init: () => SYS_inotify_init1[0; 4];
     inotify_add_watch: (descriptor, path, mask) => SYS_inotify_add_watch[descriptor, path, mask, 0];
     inotify_rm_watch: (descriptor, watch_descriptor) => SYS_inotify_rm_watch[descriptor, watch_descriptor, 0, 0];

@@ -19,6 +19,7 @@ const MAX_QUEUE_LENGTH: usize = 16_384;
 const IN_EXCL_UNLINK: u32 = 0x0400_0000;
 const IN_MASK_CREATE: u32 = 0x1000_0000;
 const IN_MASK_ADD: u32 = 0x2000_0000;
+const UNDEFINED_BITS: u32 = 0x08ff_1000;
 const OVERFLOW_WATCH_DESCRIPTOR: c_int = -1;
 
 struct Watch {
@@ -81,7 +82,7 @@ fn encode_overflow() -> Vec<u8> {
 
 impl Inotify {
     fn add_watch(&self, inode_number: Result<u64, c_int>, mask: u32) -> io::Result<c_int> {
-        if mask == 0 || mask & IN_MASK_ADD != 0 && mask & IN_MASK_CREATE != 0 {
+        if mask == 0 || mask & UNDEFINED_BITS != 0 || mask & IN_MASK_ADD != 0 && mask & IN_MASK_CREATE != 0 {
             return create_error(EINVAL);
         }
         match self.watches.borrow_mut().entry(inode_number.or_else(create_error)?) {

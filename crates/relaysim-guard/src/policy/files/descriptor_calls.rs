@@ -86,7 +86,7 @@ impl HostFiles<'_> {
                 // These locks conflict only between processes, and a host has one.
                 (SYS_fcntl, F_GETLK) => (*(third as *mut flock)).l_type = F_UNLCK as c_short,
                 (SYS_fcntl, F_SETLK | F_SETLKW | F_SETFD) | (SYS_sync_file_range, _) => {}
-                (SYS_fchown, _) => self.record_change(&file.entry, IN_ATTRIB),
+                (SYS_fchown, _) => self.record_new_owner(&file.entry, [second, third]),
                 (SYS_fallocate, FALLOC_FL_KEEP_SIZE) => self.record_access(&file, IN_MODIFY),
                 (SYS_fcntl, command) => self.report_escape(Escape::FileFeature, format!("fcntl command {command}"))?,
                 (SYS_ioctl, _) => return Err(ENOTTY),

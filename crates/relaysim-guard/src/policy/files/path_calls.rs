@@ -216,7 +216,7 @@ impl HostFiles<'_> {
                 // It reports no error.
                 SYS_sync => self.sync_file_system().or_else(|code| if code == EIO { Ok(()) } else { Err(code) })?,
                 // `chown`.
-                _ => inode.map(|_| self.record_change(&entry, IN_ATTRIB))?,
+                _ => inode.map(|_| self.record_new_owner(&entry, [third, fourth]))?,
             }
         }
         Ok(0)

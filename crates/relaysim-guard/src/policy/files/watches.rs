@@ -66,6 +66,11 @@ impl HostFiles<'_> {
         self.record_operation(entry, mask, 0);
     }
 
+    /// Follows `chown` with the user and group `ids`, of which -1 selects none.
+    pub(super) fn record_new_owner(&mut self, entry: &Entry, ids: [usize; 2]) {
+        self.record_change(entry, if ids.map(|id| id as c_int) == [-1; 2] { 0 } else { IN_ATTRIB });
+    }
+
     /// As [`Self::record_change`], for an operation that `IN_EXCL_UNLINK` hides after the removal of the file's entry.
     pub(super) fn record_access(&mut self, file: &OpenFile, mask: u32) {
         if file.flags.get() & O_PATH == 0 {

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::fd::{AsRawFd, FromRawFd};
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, symlink};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, lchown, symlink};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -102,6 +102,7 @@ fn change_watch(inotify: &File, path: &str, rng: &mut fastrand::Rng) -> io::Resu
     let flags = [IN_ONESHOT, IN_ONLYDIR, IN_DONT_FOLLOW, IN_EXCL_UNLINK, IN_MASK_ADD, IN_MASK_CREATE];
     let events = if rng.bool() { IN_ALL_EVENTS } else { rng.u32(..) & IN_ALL_EVENTS };
     let mask = flags.into_iter().filter(|_| rng.u8(..6) == 0).sum::<u32>() | events;
+    let mask = mask | u32::from(rng.u8(..8) == 0) << rng.u32(12..32);
     let result = match rng.u8(..8) {
         0 => unsafe { inotify_rm_watch(inotify.as_raw_fd(), rng.i32(2..6)) },
         _ => unsafe { inotify_add_watch(inotify.as_raw_fd(), std::ffi::CString::new(path)?.as_ptr(), mask) },
@@ -177,6 +178,7 @@ fn apply_operation(index: u8, [path, other_path]: [&str; 2], rng: &mut fastrand:
         }
         21 => _ = unsafe { libc::umask(if rng.u8(..4) == 0 { 0o222 } else { 0o022 }) },
         22 => return use_removed_file([path, other_path], rng),
+        23 => lchown(path, Some(unsafe { libc::geteuid() }).filter(|_| rng.bool()), None)?,
         _ => return use_file(path, rng),
     }
     Ok(String::new())
