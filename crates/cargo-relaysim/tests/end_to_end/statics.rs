@@ -94,6 +94,8 @@ const EXPECTED_FAILURES: &[(&str, &str, &str)] = &[
     (GENERATOR_TEST, "error", "["),
     ("crates::values_of_a_single_process", "error", "ThreadId"),
     ("crates::values_after_other_processes", "error", "ThreadId"),
+    ("crates::thread_values_of_a_single_process", "error", "hash"),
+    ("crates::thread_values_among_many_tasks", "error", "hash"),
 ];
 
 fn write_sources(project: &Project) {
@@ -140,6 +142,10 @@ fn check_verdicts(output: CommandOutput) -> BTreeSet<String> {
     assert_eq!(
         list_messages("crates::values_after_other_processes"),
         list_messages("crates::values_of_a_single_process")
+    );
+    assert_eq!(
+        list_messages("crates::thread_values_among_many_tasks"),
+        list_messages("crates::thread_values_of_a_single_process")
     );
 
     let draws = verdicts.iter().filter(|verdict| verdict["test"] == GENERATOR_TEST);

@@ -31,6 +31,8 @@ pub(crate) struct Statics {
     resident: Option<IncarnationId>,
     /// The selected thread.
     thread: ThreadSlot,
+    /// The worker on which the latest poll that has started on its own thread would have started.
+    skipped_worker: ThreadSlot,
     pub(super) has_pinned_thread: bool,
     /// The tasks that wait inside `with_host`, and the thread that each occupies.
     waiting_inspectors: FxHashMap<TaskKey, (IncarnationId, ThreadSlot)>,
@@ -105,23 +107,27 @@ impl Executor {
         }
     }
 
-    /// The poll of a suspended thread runs no code under test before it resumes, so it needs no worker.
+    /// The poll of a suspended thread runs no code under test before it resumes, so it need not switch to a worker first.
+    ///
+    /// Other hosts decide whether that thread is found, so no host may notice. The start of a worker changes the seeds of
+    /// later threads, and is therefore never skipped.
     #[inline(never)]
     fn select_poll_thread(&mut self) {
-        let thread = self.current_task.and_then(|task| self.blocking.suspensions.find_thread(task));
-        let Some(thread) = thread.filter(|_| self.statics.waiting_inspectors.is_empty()) else {
-            return self.switch_to_worker();
-        };
-        self.select_process();
-        self.select_thread(thread);
+        if let Some(thread) = self.current_task.and_then(|task| self.blocking.suspensions.find_thread(task))
+            && self.statics.waiting_inspectors.is_empty()
+            && let Some(worker) = self.find_idle_worker()
+        {
+            self.statics.skipped_worker = worker;
+            self.select_process();
+            self.select_thread(thread);
+        } else {
+            self.switch_to_worker();
+        }
     }
 
     /// Follows the end of a blocking call whose poll has started on the thread of that call.
     pub(crate) fn return_to_worker(&mut self) {
-        self.select_worker_thread();
-        if self.statics.has_pinned_thread && self.current_task.is_some_and(|task| self.get_affinity(task).is_pinned()) {
-            self.select_pinned_thread(0);
-        }
+        self.select_thread(self.statics.skipped_worker);
     }
 
     /// Prefetches for the third next switch, which will probably select `incarnation`. It affects only speed.
@@ -176,15 +182,24 @@ impl Executor {
     #[inline(never)]
     fn select_idle_worker(&mut self, isolation: &dyn Isolation) {
         let incarnation = self.current_incarnation;
-        let workers = &self.get_process(incarnation).statics.workers;
-        let idle_worker = workers.iter().find(|worker| worker.suspended_poll_count + worker.pin_count == 0);
-        if let Some(&WorkerThread { slot, .. }) = idle_worker {
-            self.select_thread(slot);
-        } else {
-            let slot = self.start_thread(isolation);
-            self.get_process(incarnation).statics.workers.push(WorkerThread { slot, ..WorkerThread::default() });
+        if let Some(slot) = self.find_idle_worker() {
+            return self.select_thread(slot);
         }
-        self.incarnations[incarnation.index()].idle_worker = Some(self.statics.thread);
+        let slot = self.start_thread(isolation);
+        self.get_process(incarnation).statics.workers.push(WorkerThread { slot, ..WorkerThread::default() });
+        self.incarnations[incarnation.index()].idle_worker = Some(slot);
+    }
+
+    /// Returns the first worker of the current incarnation that has no suspended poll and no pin.
+    #[inline]
+    fn find_idle_worker(&mut self) -> Option<ThreadSlot> {
+        let index = self.current_incarnation.index();
+        if self.incarnations[index].idle_worker.is_none() {
+            let mut workers = self.get_current_process().statics.workers.iter();
+            let worker = workers.find(|worker| worker.suspended_poll_count + worker.pin_count == 0);
+            self.incarnations[index].idle_worker = worker.map(|worker| worker.slot);
+        }
+        self.incarnations[index].idle_worker
     }
 
     /// Starts and selects a thread of the current incarnation.

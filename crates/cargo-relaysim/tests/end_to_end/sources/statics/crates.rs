@@ -113,7 +113,9 @@ fn hasher_seeds_and_cpu_features_are_shared(sim: &mut Sim) {
 fn draw_select_branches() -> u64 {
     use futures_util::future::ready;
     (0..64).fold(0, |bits, _| {
-        let select = async { futures_util::select! { bit = ready(0) => bit, bit = ready(1) => bit } };
+        let select = async {
+            futures_util::select! { bit = ready(0) => bit, bit = ready(1) => bit }
+        };
         bits << 1 | futures_util::FutureExt::now_or_never(select).unwrap()
     })
 }
@@ -150,7 +152,8 @@ fn generators_follow_the_seed_and_the_thread(sim: &mut Sim) {
 /// Each generator decides the delay of a packet, so the hash shows what a sender's filter has drawn.
 #[relaysim::test]
 fn filters_and_checks_use_generators(sim: &mut Sim) {
-    let draw_delay = || std::time::Duration::from_millis(draw_synchronous_values().iter().fold(0, |sum, value| sum ^ value) % 100);
+    let draw_delay =
+        || std::time::Duration::from_millis(draw_synchronous_values().iter().fold(0, |sum, value| sum ^ value) % 100);
     let monitor = sim.add_monitor("draws", move |(): (), _| Ok::<(), String>(_ = draw_delay()));
     sim.add_packet_filter("*", "*", move |_| relaysim::FilterAction::Delay(draw_delay()));
     for index in 0..4 {
@@ -195,6 +198,31 @@ fn values_of_a_single_process(sim: &mut Sim) {
 fn values_after_other_processes(sim: &mut Sim) {
     report_process_values(sim, || {});
     add_servers(sim, |_| drop(read_process_values()));
+}
+
+/// Reports the hash keys of a thread that a process starts after a wait, as an error message.
+fn report_thread_values(sim: &mut Sim) {
+    sim.virtualize_std();
+    sim.add_process("reporter", || {
+        std::thread::sleep(DELAY);
+        Err::<(), _>(format!(
+            "hash {}",
+            std::thread::spawn(|| std::hash::RandomState::new().hash_one(1)).join().unwrap()
+        ))
+    });
+    sim.add_client("client", std::future::pending::<Result<(), ()>>());
+}
+
+#[relaysim::test]
+fn thread_values_of_a_single_process(sim: &mut Sim) {
+    report_thread_values(sim);
+}
+
+/// The executor treats a waiting thread differently if such threads are rare among the tasks of all hosts.
+#[relaysim::test]
+fn thread_values_among_many_tasks(sim: &mut Sim) {
+    (0..64).for_each(|index| sim.add_host(format!("idle-{index}"), std::future::pending::<Result<(), ()>>));
+    report_thread_values(sim);
 }
 
 struct Plugin(u32);
