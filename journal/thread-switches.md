@@ -86,6 +86,9 @@ The parts of a step were not timed separately. Step 1 had these:
 **Wrong guess.** Step 2 was meant to shrink the frames, and gained almost nothing. The prologues still reserved 1.0 to 1.7 KiB each, for values that a wait never touches: an inlined `Process::default()`,
 a `Failure`, an aligned entry for `Vec::resize`, and the guard's `match` over all system calls. That put the used lines outside the prefetched range. Step 3 outlined them. `objdump` shows this, and no profile does.
 
+**A bug of step 1.** The direct switch happens only where suspended threads are common among the tasks of all hosts, and it also skipped the start of an idle worker. A process numbers the seeds of its threads,
+so other hosts changed those of its later threads. No hash of the cases showed it, because none uses such a seed; reading the code again did. `thread_values_among_many_tasks` now compares both situations.
+
 **Not built.** Waking the latest reader instead of the oldest would keep one stack warm, but Linux wakes the oldest. Skipping the resumption of a reader whose datagram another has taken would save two of five
 resumptions with many readers. It must not lose a timeout that expires while the task is parked or waits for a CPU. Postponing that wake instead would hide the races between readers.
 
