@@ -1,7 +1,7 @@
 # Targets that remain unmet (open)
 
 **Found by** our own measurements, in [turn-speed](turn-speed.md), [farm-fault-check](farm-fault-check.md) and [fault-search](fault-search.md).
-They need speed work or a cluster, so nothing was tried, and they have no test. The README's known issues have the figures.
+They need speed work or a cluster, so nothing was tried, and they have no test. Those entries have the figures.
 
 - **A full-size run does not always fit 60 s.** Isolation, the uniform task order and edge guards made relay-chain 1.30 times slower than the
   first release, and [the later fixes](cost-of-fixes.md) add to that.

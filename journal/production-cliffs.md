@@ -6,7 +6,7 @@ The aim is at most twice the baseline beyond a case's own work, and three times 
 ## Figures
 
 `plain` is a UDP echo through two of 40 relays, with 160 clients and 5,000 sessions. User and system time with `--release`, in ns per delivery, with start-up: the median (range) of three rounds on a
-32-core AMD EPYC sandbox that ran nothing else. "Now" is 734d2731 with a9948612 applied. Up to seven of its cases ran at once, and four of 29d8267f. Runs of 5 virtual seconds vary most, and **differences below 1.2x are noise**.
+32-core AMD EPYC machine that ran nothing else. "Now" is 734d2731 with a9948612 applied. Up to seven of its cases ran at once, and four of 29d8267f. Runs of 5 virtual seconds vary most, and **differences below 1.2x are noise**.
 
 | Case | 29d8267f | Now | Baseline | Ratio | Own work | Beyond it |
 | --- | --- | --- | --- | --- | --- | --- |
