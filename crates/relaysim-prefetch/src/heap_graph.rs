@@ -4,7 +4,6 @@
 
 mod objects;
 
-use crate::working_set::END_LINE_COUNT;
 use crate::{CACHE_LINE_SIZE, HashTable, ObjectPrefetcher, ScannedHeap, load_word, prefetch_line};
 use std::ops::Range;
 
@@ -12,6 +11,8 @@ const MAX_LINE_COUNT: usize = 56;
 const MAX_BLOCK_LINE_COUNT: u8 = 20;
 /// The middle of a root of more lines is not read, because that would take most of a scan's time.
 const MAX_SCANNED_ROOT_LINE_COUNT: usize = 256;
+/// The lines at each end of a large root that count although they hold no pointer.
+const END_LINE_COUNT: usize = 4;
 const MAX_MIDDLE_LINE_COUNT: usize = 24;
 const MAX_DEPTH: u8 = 4;
 /// A block to which more roots point is shared by many tasks.

@@ -10,7 +10,7 @@ const OBJECT_PAIR_INDICES: [usize; 2] = [PAIR_COUNT - 3, PAIR_COUNT - 2];
 const MAX_WHOLE_FUTURE_LINE_COUNT: usize = 20;
 const MAX_WHOLE_FUTURE_SIZE: usize = MAX_WHOLE_FUTURE_LINE_COUNT * CACHE_LINE_SIZE;
 /// The lines at each end of a larger future that are always prefetched.
-pub(crate) const END_LINE_COUNT: usize = 4;
+const END_LINE_COUNT: usize = 12;
 const BLOCK_START_LINE_COUNT: usize = 4;
 
 /// Access to the heap of a run, for prefetching.
@@ -47,6 +47,7 @@ pub(crate) fn prefetch_future(future: Range<usize>) {
     };
     match last.addr().wrapping_sub(first.addr()) / CACHE_LINE_SIZE {
         ..4 => prefetch_ends(2),
+        4..8 => prefetch_ends(4),
         8..16 => prefetch_ends(8),
         16..MAX_WHOLE_FUTURE_LINE_COUNT => prefetch_ends(MAX_WHOLE_FUTURE_LINE_COUNT / 2),
         _ => prefetch_ends(END_LINE_COUNT),
