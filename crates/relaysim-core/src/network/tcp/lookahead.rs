@@ -110,7 +110,7 @@ impl TcpTable {
         }
     }
 
-    /// Prefetches the data of the next segment of `burst`, and its part of the read buffer.
+    /// Prefetches the data of the next segment of `burst`, and starts the page walk for its part of the read buffer.
     #[inline(always)]
     pub(super) fn prefetch_burst_segment(&self, burst: &Packet) {
         if self.is_prefetched()
@@ -118,7 +118,7 @@ impl TcpTable {
         {
             prefetch_bytes(burst.get_data().as_ptr().addr(), burst.get_data_length());
             let offset = connection.get_read_offset(burst.decode_segment_header().sequence);
-            prefetch_bytes(hints.read_address.wrapping_add(offset), burst.get_data_length());
+            prefetch_bytes(hints.read_address.wrapping_add(offset), 0);
         }
     }
 
@@ -133,13 +133,18 @@ impl TcpTable {
         }
         let offset = connection.get_read_offset(header.sequence).min(hints.read_capacity as usize);
         prefetch_bytes(data.as_ptr().addr(), data.len());
-        prefetch_bytes(hints.read_address.wrapping_add(offset), data.len().min(hints.read_capacity as usize - offset));
+        // A long copy gains nothing from a prefetched target.
+        let copied_length = if packet.is_burst() { 0 } else { data.len() };
+        prefetch_bytes(
+            hints.read_address.wrapping_add(offset),
+            copied_length.min(hints.read_capacity as usize - offset),
+        );
         if let Some(SocketState { hints: output, .. }) = sockets.get(hints.output_socket.0 as usize) {
             if output.writer_slot_index != hints.reader_slot_index && offset == 0 {
                 executor.prefetch_task(output.writer_slot_index);
             }
             if output.write_address != hints.read_address && hints.output_socket.0 != packet.flow.0 {
-                prefetch_bytes(output.write_address.wrapping_add(offset), data.len());
+                prefetch_bytes(output.write_address.wrapping_add(offset), copied_length);
             }
         }
     }
