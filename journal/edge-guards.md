@@ -89,9 +89,16 @@ Other compiler settings, with `--pgo`, without guards, on model 1:
 | Thresholds of 2,000 for hot calls and 45 for cold ones, for less code | 0.96 (0.93-0.99) | |
 | `-preinline-threshold=1000` | Not built within 9 minutes | The same |
 
+## No guards without the generator
+
+Quick and release builds omit the guards unless a source file of the user's packages, or of a library that depends on relaysim, contains `generate_faults`. A run that asks for
+triggers anyway is a usage error, so a wrong guess weakens no search. That check now counts the guards, so it needs no `cfg` that would compile the simulator again.
+The wrapper appends its flags to the dependency file of each of the user's crates, and cargo recompiles only those when the decision changes.
+[With another change](one-core-limits.md#attempts), release builds gained 1 to 6%. The gain of quick builds was not measured.
+
+One `--pgo` campaign of 200 small `relay-chain` seeds with `all_faults` and the planted bug kept its guards and found the bug in 20 seeds. Its 25 second runs and five replays matched.
+
 ### Open work
 
 - A test with automatic triggers still loses 7%. An edge that training finds hot is disabled within the first instants of a run, so its guard
   is useless, but stable Rust cannot tell LLVM's instrumentation to skip it.
-- Quick and release builds always have guards. They could omit them if no source names `generate_faults`, with the same usage error. Cargo must then
-  notice the changed flags without recompiling dependencies; the wrapper could add an `env-dep` line to the dependency file.

@@ -43,6 +43,8 @@ virtual seconds in 2 rounds (`relay-chain`: 60 s, 4 rounds), on a busy family 25
 The refresh was deleted, and [later restored](hash-table-prefetch.md#short-lived-entries). The successor and the scan's knowledge of hash tables gain under 5% too, and stay: together they are 7% of `relay-chain`,
 in about 150 lines. The lookaheads of the network were not switched off.
 
+The patch [now waits](one-core-limits.md#attempts) for a large heap or many scans, because small runs scan too.
+
 ## Large futures
 
 A prototype had traced a training run to learn each future's accessed lines, for 1.13 on `voice-rooms` and 1.08 on `relay-chain`. It single-steps
@@ -59,4 +61,4 @@ for minutes and serves only `--pgo` builds, so the scan was given its main findi
 A working set has only 14 pairs of lines, so the gain came from dropping the ends. `signalling`, `segment-cache` and `video-fanout` changed by under
 1.5%. Scanning a third as often gave 1.01 and 0.99.
 
-Open: recipes from a training run would still gain about 7% on both programs. The allocator's own prefetches get the hint too, and may prefer `prefetcht0`.
+Open: recipes from a training run would still gain about 7% on both programs. [A later pass](one-core-limits.md#attempts) changed the ends and the allocator's prefetches.

@@ -2,7 +2,7 @@
 
 **On one shard, with `--pgo`, 3d91ec8e is as fast as 7153d485: the geometric mean is 1.00x on a model 1 processor, against a target of 1.2x.** `relay-chain` is
 1.10x on the farm's model 17, and the [refresh of hash tables](hash-table-prefetch.md#short-lived-entries) has since added 3%. With 8 shards, each mean is
-under 60 s, and the geometric mean is 4.4x.
+under 60 s, and the geometric mean is 4.4x. [A later pass](one-core-limits.md) has newer figures for one shard.
 
 ## One shard, with `--pgo`
 
@@ -235,10 +235,4 @@ delivery (890; 1,750 for video), at the instruction rate of a run that fits the 
 
 ## Open work
 
-1. `media` and `nightly` have lost 28% and 19% of their speed since 361c2d8. One profile of `media` on model 17 has three costs that came with the independence of hosts: the hash chains 10%, the order of a
-   tick's arrivals 9%, and the counters of directions 6%. One addition to the sum in a send has 7.7 of the first 10 points, and may only wait for the payload's copy or hash. For the second,
-   arrivals could be ranked as turns are, so that they are already sorted. `nightly` and the small runs were not profiled.
-2. Find where the other programs lose what omitting the guards gained. Time the preemption at locks and atomics by itself.
-3. Prefetch recipes from the training run were not built. A prototype gained 8% on `relay-chain` and 13% on `voice-rooms`, of which the scan has since taken 6 points for the latter.
-4. Tune prefetching on model 1, where the hint gains nothing. Time each prefetcher over 500 virtual seconds or more: shorter runs gave wrong answers.
-5. Omit [guards](edge-guards.md#open-work) from quick and release builds too.
+See [the later pass](one-core-limits.md#open-work).
