@@ -83,7 +83,7 @@ an earlier schedule with at most twice the faults if that fails twice as often.
 
 ## Prefixes and a planner
 
-The present design replaces the suffixes and the passes of delta debugging.
+This design replaced the suffixes and the passes of delta debugging. The [wide search](wide-search.md) has since replaced its planner.
 
 - **A prefix of the schedule repeats the run** up to the first omitted fault, so a ternary search over prefixes finds the last
   necessary fault with little noise. The other faults are then ranked by host, path, kind and time relative to that one.

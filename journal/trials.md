@@ -25,9 +25,10 @@ A `relay-chain` failure with 8 faults and runs of 15 ms, on a busy machine; two 
 | `--jobs 4` | 6.4, 5.8 | 384, 382 | |
 | `--farm`, four workers | 6.0, 6.2 | 361, 361 | 17 |
 
+The [wide search](wide-search.md) later replaced the list order by a stream of all outcomes, and a client now downloads only the bundles that it adopts.
+
 ## Open
 
-- Today's planner lists few trials per step, so hundreds of workers gain little. No full-size failure has been shrunk on a farm.
-- Workers share no prefixes between trials, as local runs do. `explain --causality` does not use `TrialExecutor` yet.
-- The list of a killed client runs to its end, and no command shows or cancels it. Resuming one needs a stable idempotency key.
-- The client downloads the bundle of each failing trial in sequence, although its cause is in the result.
+- Workers share no prefixes between trials, as local runs do. With one trial per core and round, there is little to share.
+- The list of a killed client runs to its end, and no command shows or cancels it. That is one round of a search, or up to 5,000 runs of `compare`.
+- A list is cancelled as a whole, and idle workers find the next one only at their next poll.

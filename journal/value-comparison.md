@@ -46,6 +46,5 @@ the runs changes one of the two.
 
 ## Open work
 
-- The test ignores that equal seeds are correlated. A comparison with equal faults per seed should test the differences of pairs, which has far more power
-  with heavy tails. `variation/ratio.rs` has the variance that an interval needs.
+- The test ignores that equal seeds are correlated. Only [`compare`](paired-comparison.md) tests the differences of pairs.
 - A very large campaign detects a harmless difference in its faults, and is then not compared. The strength of faults, such as a loss rate, is not measured.

@@ -1,0 +1,82 @@
+# Searching with hundreds of jobs
+
+## Problem
+
+The [planner](shrinking.md#prefixes-and-a-planner) ended a batch at a failure probability of 40%, and adopted the first failure in list order. So 8 jobs were
+less than twice as fast as one, and a farm's 200 would have been idle. The targets with 200 workers are 4 replays until at most 8 faults remain
+(goal 2), and 10 until a cause's page is complete (goal 5).
+
+## Design
+
+- **A hypothesis** is a set of necessary faults, with the rates at which they fail unchanged, with another seed, and at earlier times. The prior
+  draws the last necessary fault, and then earlier ones that share its host or kind, or are near the failure. Importance sampling conditions it on
+  all passes and failures so far. So several failures of one round point at their intersection.
+- **A round maximizes the expected best gain**, where gain is the logarithm of the reduction of faults times run length. The greedy choice tracks, per
+  hypothesis and level of gain, the probability that no trial reaches that level. A trial that has ended discounts all levels, and a running one
+  only those up to its own. One job thus gets safe steps in sequence, and 200 get bold and safe ones together, from the same code.
+- **Candidates** are unions of 1 to 2,000 hypotheses within a window of time, the likeliest faults, and the complements of delta debugging. A fifth of the
+  jobs run prefixes, whose value is information and not gain.
+- **A round ends** shortly after its first failure, without the slowest tenth of the trials that ran beside it.
+- **From 48 jobs, all faults are weakened at once**, by random powers of two, beside each single removal and small step.
+- **`--causality` runs the branches of its next steps in advance.** The search sees only those that it asks for, so its result stays independent of the jobs.
+- **The original's failure rate is a separate call.** It needs runs as long as the test, and only the recommendation needs it.
+
+The planner is a function of the job count and the sequence of results. A local executor delivers them in the order of their estimated ends, so equal
+`--jobs` give an equal result. A farm delivers them as they come. Ordering them there too was not built: each round would wait for its slowest worker,
+and full-size runs have a p99 of 1.8 times the mean. An interrupted search resumes from its smallest failure.
+
+## Method
+
+An executor simulated any number of jobs on one core. It ran the real trials in the order of their estimated ends, and charged each 5 s plus its virtual
+time. So the figures omit planning, a farm's delays, slow workers and local snapshots. The programs are the relay systems with 29 hosts, 12 sessions and
+400 s. A failure has 1,800 to 13,000 faults, and fails after 27 to 400 s. A miss counts as twice the limit, which is 60 replays for one job and 20 for 8.
+The old planner also spent one replay on the failure's path, which its figures omit.
+
+## Results
+
+Replays until at most 8 faults remain: the median, the geometric mean and the misses.
+
+| Failures | Jobs | Old | New |
+| --- | --- | --- | --- |
+| 50 of `udp-system` (tuning) | 1 | 9.8, 9.2, 4 | 10.8, 8.6, 1 |
+| | 8 | 6.2, 5.5, 5 | 3.1, 2.7, 2 |
+| 18 of those, with the first version | 200 | | 1.1, 1.1, 1 |
+| 20 of `tcp-system`, used for the fixes below | 1 | 20.2, 22.1, 6 | 22.8, 24.9, 7 |
+| 19 other failures of `tcp-system` | 1 | 15.0, 14.1, 3 | 13.3, 16.4, 5 |
+| | 8 | 8.7, 6.4, 2 | 4.1, 3.2, 3 |
+| 10 of those, one per bug | 200 | | 2.3, and 2 misses |
+
+One job is as fast as before, within the noise of about 20%, and has slightly more misses on `tcp-system`. That system is no longer held out for
+one job: its first 20 failures showed a regression. The other 19 were used for one change, the last of the next table, which lowers the median with 200 jobs to 2.0.
+
+With 200 jobs, those ten took a median of 7.0 replays (0.6 to 11) until the rate and the decisive window were known, with four further replays of the
+small failure in sequence. That includes the two misses, and omits the original's rate. `--causality` took 1 to 3 rounds. The slowest are liveness failures
+at 65 to 75 s: their check needs 60 s, so no run gets shorter, and every round costs a replay.
+
+A farm of 50 jobs on an overloaded machine took 0.4 and 0.6 s for a round of very short trials, and 1.2 and 3 s for a first round. No full-size failure has been measured.
+
+## Each change
+
+| Change | Failures, jobs | Geometric mean before and after |
+| --- | --- | --- |
+| The first version, against the old planner | 18 UDP, 1 and 8 | 9.8 to 9.2; 5.9 to 3.3 |
+| Half of the prefixes at even distances. The hypotheses alone removed one last fault per round, 38 times in a row | The same | 9.2 to 8.6; 3.3 to 3.5 |
+| A quarter of the guesses get faults until they explain the passes, because no guess hits ten necessary faults | The same | 8.6 to 6.9; 3.5 to 3.1 |
+| The last fault is drawn only beyond the longest passing prefix | 20 TCP, 1 | 30.2 to 33.6, which is noise |
+| No unchanged rate below 0.1. A rate of 0.03 explained every pass, so the planner stayed bold | The same | 33.6 to 28.1 |
+| The hosts of the failure's path as a ranking, for one more replay. **Not kept** | The same | 28.1 to 26.7, not counting that replay |
+| The varied rates are factors of the unchanged one. Independent rates kept trying other seeds after the exact run had passed | The same; 50 UDP, 1 | 28.1 to 24.9; 9.9 to 8.6 |
+| Weakening all faults at once, instead of one per round (the whole diagnosis) | 2 UDP, 200 | 7.9 to 3.7; 4.7 to 2.7 |
+| The effort before giving up grows as runs get shorter | 1 TCP, 200 | From 116 faults to 4, after 1.1 replays |
+
+Two mistakes cost faults rather than time. A round of weakenings first skipped its last tenth even without a failure, and those are the gentlest
+ones: a result kept 6 faults instead of 2. Random divisors alone also missed a last factor of two.
+
+## Open work
+
+- Measure ten full-size failures on 200 real workers. Dense profiles fail within the first 80 s, where moving faults earlier gains least.
+- `stuck_circuit_breaker` and `uncancelled_migration` can stay above 100 faults. Most subsets lose their failures, perhaps because each needs an exact interleaving.
+  Branching from a snapshot of a prefix would keep that.
+- Planning a round takes 0.05 to 0.3 s on one core, while the workers wait. It could run during the previous round's last trials.
+- A wide search spends a whole round to learn that no fault can go. Weakening could start in that round.
+- The rate of the smallest schedule and its causality are measured in sequence, because the rate can undo the last steps.
