@@ -54,7 +54,8 @@ The bucket values of a report's percentiles are up to 6.25% apart, which is too 
 
 ## Open work
 
-- An interval omits the interpolation's error: an exact rise of 10% read as 9.4% to 11.9%. Adding its worst case would hide that rise behind a limit of 5%.
+- An interval omits the interpolation's error: an exact rise of 10% read as 9.4% to 11.9%. By calculation, nearly equal values that cross
+  a bucket's edge read as +5%, which can give a wrong exit code for a smaller limit. Adding its worst case would hide that rise behind a limit of 5%.
   Finer buckets in `Distribution` would fix both.
 - Runs have one shard and, on one machine, no `--run-timeout`. Only failures run twice. An interrupted comparison starts again.
 - Each batch waits four times for its slowest run, and a farm's client downloads the schedules in sequence. No large comparison on a farm has been timed.
