@@ -1,11 +1,12 @@
 //! The instrumentation of the user's own crates. The rustc wrapper adds these flags; see `probe/main.rs`.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 
 use cargo_metadata::{Metadata, Package};
 
 use crate::Optimization;
-use crate::workspace::list_source_files;
+use crate::workspace::{list_rust_files, list_source_files};
 
 /// A guard on each control-flow edge, for automatic triggers. journal/fault-search.md has their cost.
 const EDGE_FLAGS: [&str; 4] = [
@@ -29,8 +30,16 @@ pub(crate) fn names_fault_generator(graph: &Metadata, user_packages: &BTreeSet<&
         let is_library = package.source.is_some() && package.dependencies.iter().any(|other| other.name == "relaysim");
         is_library || user_packages.contains(package.name.as_str())
     };
-    let mut paths = graph.packages.iter().filter(can_call_simulator).flat_map(list_source_files);
+    let packages = graph.packages.iter().filter(can_call_simulator);
+    let mut paths = packages.flat_map(|package| list_source_files(package).chain(list_test_modules(package)));
     paths.any(|path| std::fs::read_to_string(path).is_ok_and(|source| source.contains(GENERATOR_METHOD_NAME)))
+}
+
+/// Returns the Rust files beside and below the root file of each test target, which can be outside `tests`.
+fn list_test_modules(package: &Package) -> impl Iterator<Item = PathBuf> {
+    let targets = package.targets.iter().filter(|target| target.is_test());
+    let directories = BTreeSet::from_iter(targets.filter_map(|target| target.src_path.parent()));
+    directories.into_iter().flat_map(|directory| list_rust_files(directory.as_std_path()))
 }
 
 /// Returns the environment variables that make the wrapper instrument `user_packages`.
@@ -52,6 +61,23 @@ pub(crate) fn list_wrapper_variables(
 mod tests {
     use super::*;
     use crate::profile::{add_profile, uses_lto};
+
+    #[test]
+    fn generator_is_found_in_a_module_of_a_test_outside_tests() {
+        let directory = tempfile::tempdir().unwrap();
+        let write_file = |name: &str, text: &str| std::fs::write(directory.path().join(name), text).unwrap();
+        std::fs::create_dir(directory.path().join("sim")).unwrap();
+        write_file(
+            "Cargo.toml",
+            "package.name = 'relay'\ntest = [{ name = 'sim', path = 'sim/main.rs' }]\n[workspace]",
+        );
+        write_file("sim/main.rs", "mod faults;");
+        let graph = cargo_metadata::MetadataCommand::new().current_dir(directory.path()).no_deps().exec().unwrap();
+        for (source, expected) in [("sim.schedule_fault(time, fault)", false), ("sim.generate_faults(profile)", true)] {
+            write_file("sim/faults.rs", source);
+            assert_eq!(names_fault_generator(&graph, &["relay"].into()), expected, "{source}");
+        }
+    }
 
     #[test]
     fn quick_build_has_the_gate_only_without_lto() {
