@@ -89,6 +89,49 @@ fn recheck_resolves_a_cause_only_with_enough_passes_whose_faults_fired() {
     }
 }
 
+/// Adds a campaign of `build` with 100 passes, whose recheck has 16 runs, and returns the status of `failure`.
+fn add_rechecked_campaign(
+    history: &mut TestHistory,
+    failure: &Failure,
+    build: &str,
+    pass_count: u64,
+) -> relaysim_report::CauseStatus {
+    let mut report = create_report(build, 100, &[]);
+    let (campaign, rate) =
+        (report.context.to_reference(report.build_id), FailureRate { failure_count: 4, seed_count: 4 });
+    report.rechecks.push(Recheck {
+        is_complete: true,
+        trial_count: 16,
+        run_count: 16,
+        pass_count,
+        other_failure_count: 16 - pass_count,
+        ..Recheck::new(CauseKey::from_failure(failure), campaign, rate)
+    });
+    report.apply_history(history.clone());
+    history.add_campaign(report.to_record());
+    report.absent_causes[0].trend.status
+}
+
+#[test]
+fn recheck_does_not_resolve_a_cause_on_a_build_that_had_it() {
+    let (failure, mut history) = (create_failure("a.rs:1", Some(1)), TestHistory::default());
+    for build in ["a", "b"] {
+        history.add_campaign(create_report(build, 100, std::slice::from_ref(&failure)).to_record());
+    }
+    assert_eq!(add_rechecked_campaign(&mut history, &failure, "b", 16), Unresolved);
+    assert_eq!(add_rechecked_campaign(&mut history, &failure, "c", 16), Resolved);
+}
+
+#[test]
+fn passes_of_a_build_that_hides_a_cause_do_not_resolve_it_later() {
+    let (failure, mut history) = (create_failure("a.rs:1", Some(1)), TestHistory::default());
+    history.add_campaign(create_report("a", 100, &vec![failure.clone(); 6]).to_record());
+    assert_eq!(add_rechecked_campaign(&mut history, &failure, "b", 0), Unresolved);
+    let mut report = create_report("c", 1, &[]);
+    report.apply_history(history);
+    assert_eq!(report.absent_causes[0].trend.status, Unresolved);
+}
+
 #[test]
 fn runs_without_a_pass_can_hide_the_cause_of_a_recheck() {
     let (failure, report) = (create_failure("a.rs:1", Some(1)), create_report("b", 1, &[]));

@@ -83,16 +83,14 @@ impl CauseTrend {
         let has_same_configuration =
             |rate: &CauseRate| rate.campaign.configuration_digest == campaign.configuration_digest;
         // A build that had the cause still has it, and a repetition of the same runs is no further evidence.
-        let mut passed_count = record.passed_count;
+        let (mut passed_count, mut has_failed) = (record.passed_count, false);
         for rate in
             self.rates.iter().filter(|rate| has_same_configuration(rate) && rate.campaign.build_id == campaign.build_id)
         {
             let repeated_count =
                 if rate.seed_count > 0 { u64::MAX } else { campaign.count_common_seeds(&rate.campaign) };
             passed_count = passed_count.saturating_sub(repeated_count);
-        }
-        if self.last_seen.as_ref().is_some_and(has_same_configuration) {
-            self.passed_count_since = self.passed_count_since.saturating_add(passed_count);
+            has_failed |= rate.seed_count > 0;
         }
         // A build on which the schedule has failed still has the cause, however many seeds pass.
         let earlier_recheck = self
@@ -103,11 +101,15 @@ impl CauseTrend {
         let result = self.recheck.as_deref().map(Recheck::compute_result);
         // The other cause then hides it from the campaign's seeds too.
         let is_hidden = self.recheck.as_ref().is_some_and(|recheck| recheck.other_failure_count > 0);
+        if !is_hidden && self.last_seen.as_ref().is_some_and(has_same_configuration) {
+            self.passed_count_since = self.passed_count_since.saturating_add(passed_count);
+        }
         match self.status {
             _ if result == Some(RecheckResult::Present) => {
                 (self.status, self.passed_count_since) = (CauseStatus::Ongoing, 0);
             }
             CauseStatus::Resolved => {}
+            _ if has_failed => self.status = CauseStatus::Unresolved,
             _ if result == Some(RecheckResult::Absent) || (!is_hidden && self.is_absence_significant()) => {
                 (self.status, self.resolved_in) = (CauseStatus::Resolved, Some(campaign.clone()));
             }
