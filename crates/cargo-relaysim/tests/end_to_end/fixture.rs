@@ -3,8 +3,11 @@
 //! Projects share target directories, the lock file of `fixtures/dependencies` and one set of rustflags, so their
 //! dependencies compile once. Other flags, or other features of a dependency such as `syn`, compile the simulator again.
 
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -18,6 +21,8 @@ pub const RUSTFLAGS: &str = "--cfg fixture_rustflag";
 
 const PRIVATE_TARGET_PREFIX: &str = "private fixture target";
 
+const TEMPORARY_PREFIX: &str = "relaysim-test-";
+
 /// A line for `[dependencies]`. The default features would change those of `syn`.
 pub const TRACING_DEPENDENCY: &str =
     "tracing = { version = \"0.1\", default-features = false, features = [\"std\"] }\n";
@@ -28,10 +33,9 @@ pub fn get_repository_root() -> &'static Path {
 
 /// A killed test process cannot delete its directories, so this also deletes those that no process has locked.
 pub fn create_temporary_directory() -> TempDir {
-    const PREFIX: &str = "relaysim-test-";
     for entry in fs::read_dir(std::env::temp_dir()).unwrap().flatten() {
         // An empty directory may be about to be locked.
-        if entry.file_name().to_string_lossy().starts_with(PREFIX)
+        if entry.file_name().to_string_lossy().starts_with(TEMPORARY_PREFIX)
             && entry.path().read_dir().is_ok_and(|mut entries| entries.next().is_some())
             && fs::File::open(entry.path()).is_ok_and(|file| file.try_lock().is_ok())
         {
@@ -39,7 +43,7 @@ pub fn create_temporary_directory() -> TempDir {
             let _ = fs::remove_dir_all(entry.path());
         }
     }
-    let directory = TempDir::with_prefix(PREFIX).unwrap();
+    let directory = TempDir::with_prefix(TEMPORARY_PREFIX).unwrap();
     Box::leak(Box::new(fs::File::open(&directory).unwrap())).lock().unwrap();
     directory
 }
@@ -75,6 +79,15 @@ pub struct Project {
     directory: Option<TempDir>,
 }
 
+/// Returns whether `executable` names the temporary directory `name`, and no other one that still exists. It names the
+/// directory of its own project, and those of the projects that compiled its dependencies.
+fn is_last_project_of(executable: &[u8], name: &[u8]) -> bool {
+    let offsets = memmem::find_iter(executable, TEMPORARY_PREFIX);
+    let names = BTreeSet::from_iter(offsets.filter_map(|offset| executable.get(offset..offset + name.len())));
+    let is_in_use = |other: &[u8]| other != name && std::env::temp_dir().join(OsStr::from_bytes(other)).exists();
+    names.contains(name) && !names.iter().any(|other| is_in_use(other))
+}
+
 impl Drop for Project {
     /// Deletes the project's artifacts. Cargo names them after the temporary path, so no later build replaces them.
     fn drop(&mut self) {
@@ -86,9 +99,7 @@ impl Drop for Project {
         let triple = format!("{}-unknown-linux-gnu", std::env::consts::ARCH);
         let artifact_directory = self.target_directory.join("relaysim/cargo").join(triple).join("relaysim/deps");
         for path in fs::read_dir(artifact_directory).into_iter().flatten().flatten().map(|entry| entry.path()) {
-            // An executable contains the directory of its compilation.
-            if path.extension().is_none() && fs::read(&path).is_ok_and(|bytes| memmem::find(&bytes, pattern).is_some())
-            {
+            if path.extension().is_none() && fs::read(&path).is_ok_and(|bytes| is_last_project_of(&bytes, pattern)) {
                 let _ = [path.with_extension("build"), path].map(fs::remove_file);
             }
         }
