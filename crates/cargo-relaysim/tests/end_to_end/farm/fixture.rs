@@ -49,7 +49,6 @@ pub fn assert_reference_verdicts(output: CommandOutput) -> Vec<Value> {
     verdicts
 }
 
-#[track_caller]
 /// Returns the JSON of a request of worker `a` that asks for no seed.
 pub fn format_exchange(is_exiting: bool) -> String {
     let mut request = relaysim_campaign::protocol::ExchangeRequest { is_exiting, ..Default::default() };
@@ -57,6 +56,7 @@ pub fn format_exchange(is_exiting: bool) -> String {
     serde_json::to_string(&relaysim_farm::api::VersionedRequest::new(request)).unwrap()
 }
 
+#[track_caller]
 pub fn wait_until(mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_mins(5);
     while !condition() {
