@@ -86,6 +86,12 @@ fn check_preempted_runs(project: &Project, verdicts: &[Value]) {
     let verdict = find_failure("races::run_of_busy_hosts_fails");
     let arguments = ["races::run_of_busy_hosts_fails", &format!("--seeds={}", verdict["seed"]), "--shards=3"];
     assert_eq!(project.run_campaign(&arguments).parse_verdicts()[0]["trace_hash"], verdict["trace_hash"]);
+    let test = "preemption::run_with_points_before_tokio_locks_passes";
+    let output = project.run_campaign(&[test, "--seeds=0..8", "--shards=3"]).assert_exit_code(0);
+    for sharded in output.parse_verdicts() {
+        let expected = verdicts.iter().find(|other| other["test"] == test && other["seed"] == sharded["seed"]).unwrap();
+        assert_eq!(sharded["trace_hash"], expected["trace_hash"], "seed {}", sharded["seed"]);
+    }
     let replay = project.run_relaysim(&["replay", verdict["bundle"].as_str().unwrap(), "--log=debug"]);
     replay.assert_exit_code(0).assert_contains("the count was 0").assert_contains("a preempted thread holds a lock");
     for verdict in verdicts

@@ -122,8 +122,9 @@ impl Preemption {
         PREEMPTION_INTERVAL * self.lock_count
     }
 
-    pub(crate) fn get_lock_count(&self) -> u64 {
-        self.lock_count
+    /// Returns the number of tokio locks that the poll with the number `poll_count` has taken.
+    pub(crate) fn get_lock_count(&self, poll_count: u64) -> u64 {
+        if self.poll_count == poll_count { self.lock_count } else { 0 }
     }
 
     /// Continues the count of a preempted poll, which has resumed with the number `poll_count`.

@@ -34,7 +34,7 @@ pub(crate) fn record_preemption(site: Option<&'static Location<'static>>, durati
 }
 
 pub(crate) fn yield_in_state(state: ThreadState) {
-    let lock_count = with_world(|world| world.executor.preemption.get_lock_count());
+    let lock_count = with_world(|world| world.executor.preemption.get_lock_count(world.timeline.counters.poll_count));
     // The races of a new task must not depend on the LIFO slot, which tokio does not always use.
     with_world(|world| world.executor.clear_lifo_slot());
     let thread_guard = occupy_runtime_thread();

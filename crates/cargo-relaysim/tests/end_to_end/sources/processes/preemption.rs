@@ -208,6 +208,28 @@ fn tokio_lock_of_the_test_passes(sim: &mut Sim) {
     });
 }
 
+/// A poll that is preempted before its first tokio lock must not continue the lock count of another host's poll.
+#[relaysim::test]
+fn run_with_points_before_tokio_locks_passes(sim: &mut Sim) {
+    for lock_count in [1, 10, 100] {
+        sim.add_host(format!("server-{lock_count}"), move || {
+            for _ in 0..4 {
+                tokio::spawn(async move {
+                    for _ in 0..20 {
+                        reach_points();
+                        for _ in 0..lock_count {
+                            drop(tokio::sync::Mutex::new(()).lock().await);
+                        }
+                        sleep(MILLISECOND).await;
+                    }
+                });
+            }
+            pending::<io::Result<()>>()
+        });
+    }
+    add_checking_client(sim, || {});
+}
+
 /// Only a replay with `--log` evaluates the arguments, which must neither wait for a lock nor wake its waiters.
 #[relaysim::test]
 fn run_with_locks_in_log_arguments_fails(sim: &mut Sim) {
