@@ -98,6 +98,7 @@ resumptions with many readers. It must not lose a timeout that expires while the
 
 - A thread's stack is a page of its own in a page table of its own, so each resumption among thousands misses the TLB (7% of a thread per session). All stacks also start at one offset in their page: other offsets
   gave the C loop 1.2x.
+- `with_host` keeps its caller's floating-point mode only if the host has a known idle worker, and otherwise takes that of the host.
 - Nothing keeps the frames of a wait small. A failure path that is inlined into one costs up to 1.3x, which only `cargo xtask bench-cliffs` shows.
 - Each new thread copies 4.8 KiB of thread-locals and glibc's control block, 9% of 10,000 concurrent calls of `spawn_blocking`.
 - A process with thousands of blocked polls scans its workers at each: 9 µs with 4,000.
