@@ -130,14 +130,27 @@ Failures and seeds of each planted bug, with the default profile, until about 12
 | `stale_watch_revision` | 62 of 2,097 | 31 of 1,226 | 1.2 |
 
 With 12 failures on each side, chance alone gives ratios from 0.4 to 2.3. The three bugs whose first ratios were 2.3 to 2.8 were therefore extended, and their
-rows include both samples. The ratio of `stale_table_reply` is between 1.25 and 2.0. A guess at the cause is that the generator can no longer start a fault within one lookahead of a packet.
+rows include both samples. The ratio of `stale_table_reply` is between 1.25 and 2.0.
+
+One cause was the path of an automatic burst. A shard reported a host's latest peer *after* the edge hits of the same round, so the burst started on the path of an earlier packet, and not
+on the one that the rare poll had just used. The report now precedes the hit. Each row has one executable for both counts, and a 95% interval:
+
+| `stale_table_reply` | One shard | 4 shards | Ratio |
+| --- | --- | --- | --- |
+| Before, `--release` | 531 of 4,000 | 183 of 2,000 | 1.45 (1.24-1.70) |
+| After, `--pgo` | 1,081 of 7,737 | 427 of 3,864 | 1.26 (1.14-1.40) |
+
+The intervals overlap, so the change's own gain is uncertain. A `--release` build with the change found it in 275 of 2,799 seeds on 4 shards, which is 1.35 against the first row's single shard.
+The rest is probably that no fault can start within one lookahead of a packet, which was not tested.
+
+After [the changes to the rounds](shard-rounds.md), the 38 scenarios with addresses again ran two new seeds each on 4 shards, now with filters that use generators. All 76 replayed on 1, 2 and 8 cores,
+with shards stopped at random, and with logs, and the 38 under QEMU did too. The other planted bugs were not measured again.
 
 A small seed of `udp-system` takes 0.07 core-seconds on one shard, and 0.9 on four shards that share a core.
 
 ## Open work
 
-- `stale_table_reply` needs 1.6 times the seeds with 4 shards. Measure it on one shard with the generator's reactions delayed, to test the guess above.
-- Run `cargo xtask compare-shards` on full-size seeds, and on a third-party relay.
+- Run `cargo xtask compare-shards` on full-size seeds. The first seed of moq-relay found [a coupling through aws-lc](shared-state-detection.md#what-it-found), so other C libraries with shared statics may have one.
 - The counters of `ThreadId` and of `futures::select!` are statics of the test's process, so their values in a filter depend on the shard count.
 - A check's read of a static that the set-up function has used causes no fault, so it is not named if only other shards modify it. The comparison with one shard reports it.
 - A modified static of the test and another failure in the same tick can be reported in either order.
