@@ -53,7 +53,18 @@ another run, so a pass on a later commit shows little. Instead, single fixes wer
 
 0d86c930 with the corrected `Fairness` then ran 6,600 seeds, of which only that fifth one failed. None of all these runs had a lost, second or wrong verdict.
 
+## The repetition
+
+It reached about 61,000 seeds on three builds.
+
+| Build | Passed | Failed |
+| --- | --- | --- |
+| With the fixes above | 32,988 | 2: false alarms of `WorkerName` and `SaveOrder`, as their packet traces show. Each is now a valid edit in the checker's test |
+| With those corrections, trials and hosts | 15,051 | 0 |
+| With the revocation of needless duplicates too | 13,280 | 0 |
+
 ## Open
 
+- No single build has passed 100,000 seeds.
 - [The independent check](ledger-check.md) added runs on several cores and two result sets of one spec, and tightened the checker. It lists what remains.
 - The simulation has no SQL, clients, pruning or run timeouts, and no comparison between result sets or with one shard.
