@@ -17,6 +17,24 @@ CPU seconds of each rustc, with rustc 1.95 on a 32-core VM at a load average of 
 
 So an edit costs only the last step, and thin LTO has the same work, but divides it.
 
+## Result
+
+Wall seconds until the first run starts, on 8 cores of an otherwise idle 32-core VM whose other cores ran the other builds. Each was measured once. The
+workload has 12 sessions, so its training took 8 s; that of a full-size run takes minutes.
+
+| Build of the moq workspace | Cold | After an edit of the test package |
+| --- | --- | --- |
+| `--release`, fat LTO | Stopped after 667 | Not reached |
+| `--release`, thin LTO | 384 | **132**, with 602 CPU seconds |
+| `--pgo`, as for a farm | 654: instrumented 307, training 8, optimized 339 | Stopped at the time limit. It repeats the last 347 s and part of the first 307 |
+
+`--release` meets its target and misses its goal by 12 s. By that sum, a farm's build takes about 6 to 8 minutes: the instrumented build's last 140 s
+include the test package and the relay. That misses the goal of 4.
+
+For `relay-chain`, the instrumented build took 140 s instead of 225 s; the two shared 8 cores. Six runs of the optimized builds took 3.3 to 5.5 s against
+3.4 to 5.6 s before, and 3.7 to 4.6 s with thin LTO, all with equal hashes. That spread hides a difference of 10%. moq took 3.1 to 4.3 s with
+`--pgo`, and 3.7 to 4.6 s with `--release`.
+
 ## Run time
 
 CPU seconds of three seeds. The builds of a row shared one core, and had equal hashes.
@@ -50,5 +68,6 @@ the link. The profile shows small functions of the user's crate, such as a key's
 
 ## Open work
 
+- Time a farm's build after an edit, and compare profile-guided runs on one core, with and without LTO in their training.
 - lld's thin LTO has a cache, with which an edit would optimize only the affected modules. The table of statics needs the object files of that link.
 - The fallback to fat LTO has no test, because no small program is known to crash.
