@@ -55,13 +55,13 @@ another run, so a pass on a later commit shows little. Instead, single fixes wer
 
 ## The repetition
 
-It reached about 61,000 seeds on three builds.
+It reached about 87,000 seeds on three builds.
 
 | Build | Passed | Failed |
 | --- | --- | --- |
 | With the fixes above | 32,988 | 2: false alarms of `WorkerName` and `SaveOrder`, as their packet traces show. Each is now a valid edit in the checker's test |
 | With those corrections, trials and hosts | 15,051 | 0 |
-| With the revocation of needless duplicates too | 13,280 | 0 |
+| With the revocation of needless duplicates too | 39,181 | 0 |
 
 ## Open
 

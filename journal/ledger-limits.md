@@ -80,3 +80,16 @@ SQL inserted the 10^8 passes, as 150,000 rows of 27 kB, beside the totals of a s
 - A prefetched lease counts as a core, which favours campaigns with long leases.
 - The history ignores campaigns that are active on a farm.
 - No test runs a real worker whose replay meets a quarantine; the scheduler's tests set `replayed_machine` themselves.
+
+## With the fork server and run images
+
+One run each on an idle 32-core machine, as SQLite; PostgreSQL.
+
+| Workload | Result |
+| --- | --- |
+| 1,000 workers, the last 5 s, which is too short for a steady rate | 91,000; 57,000 verdicts/s, with the workers 83%; 91% busy |
+| 10,000 workers, the last 10 s | 186,000; 174,000 verdicts/s |
+| Every seed fails | 3,100; 1,900 verdicts/s |
+| 200 campaigns, on PostgreSQL | All in 64 s, with 23 downloads each. The long campaign kept 45,000 verdicts/s |
+| A seed of a local campaign | 0.57 ms, from 1.02 ms. The target is 0.3 ms |
+| `prune` of the 3.6 million passes of the 200 campaigns, on PostgreSQL | 10.01 s. This was not investigated |

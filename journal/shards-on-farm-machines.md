@@ -38,3 +38,15 @@ recorded. Without that machine the geometric mean is 4.7x. So the mean holds the
 
 The first comparison was stopped after a few minutes. 17 full-size seeds of nine programs had equal hashes, but 36 seeds of `tcp-system` did not. A preempted poll saved the lock count of
 another host's poll, which an independent test had found at the same time.
+
+[That bug](diagnosis-and-preemption-check.md) and one in [the switch to a thread](thread-switches.md) were fixed, and the whole comparison then ran with quick builds, for about 20 core-hours. Each new seed ran with 8 shards, and its
+saved schedule with 1, 2 and 3. **The status, cause, end time and hash were equal for every seed.**
+
+| Size | Seeds | Failing | Programs |
+| --- | --- | --- | --- |
+| Full | 55 | 5 | The eight programs, both relay systems, `all_faults`, `datacenter_links`, planted bugs, and moq-relay with 1,000 sessions |
+| Small | 2,182 | 435 | Those, the address-sensitive scenarios with hashbrown and ahash, and runs that abort, panic or read the real clock |
+
+## Open work
+
+- Record steal time per vCPU beside a slow sharded run. If paused vCPUs are the cause, a worker could measure its round trip between cores, and leave sharded seeds to other machines.
