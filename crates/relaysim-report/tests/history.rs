@@ -89,6 +89,20 @@ fn recheck_resolves_a_cause_only_with_enough_passes_whose_faults_fired() {
     }
 }
 
+/// Of its 16 runs, those that do not pass have another failure.
+fn create_recheck(report: &CampaignReport, failure: &Failure, pass_count: u64) -> Recheck {
+    let (campaign, rate) =
+        (report.context.to_reference(report.build_id), FailureRate { failure_count: 4, seed_count: 4 });
+    Recheck {
+        is_complete: true,
+        trial_count: 16,
+        run_count: 16,
+        pass_count,
+        other_failure_count: 16 - pass_count,
+        ..Recheck::new(CauseKey::from_failure(failure), campaign, rate)
+    }
+}
+
 /// Adds a campaign of `build` with 100 passes, whose recheck has 16 runs, and returns the status of `failure`.
 fn add_rechecked_campaign(
     history: &mut TestHistory,
@@ -97,16 +111,7 @@ fn add_rechecked_campaign(
     pass_count: u64,
 ) -> relaysim_report::CauseStatus {
     let mut report = create_report(build, 100, &[]);
-    let (campaign, rate) =
-        (report.context.to_reference(report.build_id), FailureRate { failure_count: 4, seed_count: 4 });
-    report.rechecks.push(Recheck {
-        is_complete: true,
-        trial_count: 16,
-        run_count: 16,
-        pass_count,
-        other_failure_count: 16 - pass_count,
-        ..Recheck::new(CauseKey::from_failure(failure), campaign, rate)
-    });
+    report.rechecks.push(create_recheck(&report, failure, pass_count));
     report.apply_history(history.clone());
     history.add_campaign(report.to_record());
     report.absent_causes[0].trend.status
@@ -119,7 +124,35 @@ fn recheck_does_not_resolve_a_cause_on_a_build_that_had_it() {
         history.add_campaign(create_report(build, 100, std::slice::from_ref(&failure)).to_record());
     }
     assert_eq!(add_rechecked_campaign(&mut history, &failure, "b", 16), Unresolved);
-    assert_eq!(add_rechecked_campaign(&mut history, &failure, "c", 16), Resolved);
+    assert_eq!(add_rechecked_campaign(&mut history, &failure, "c", 16), Unresolved);
+}
+
+#[test]
+fn schedule_that_passed_on_a_build_with_the_cause_does_not_resolve_it() {
+    let failure = create_failure("a.rs:1", Some(1));
+    // Each campaign of build "b" has a number of failing seeds, and the passes of its recheck if it has one.
+    for (campaigns, expected) in [
+        (&[(1, Some(16))][..], Unresolved),
+        (&[(0, Some(16)), (1, None)], Unresolved),
+        (&[(1, Some(16)), (1, None)], Unresolved),
+        (&[(1, Some(0))], Resolved),
+        (&[(1, None)], Resolved),
+    ] {
+        let mut history = TestHistory::default();
+        history.add_campaign(create_report("a", 100, std::slice::from_ref(&failure)).to_record());
+        for &(failure_count, pass_count) in campaigns {
+            let mut report = create_report("b", 100, &vec![failure.clone(); failure_count]);
+            report.rechecks.extend(pass_count.map(|pass_count| create_recheck(&report, &failure, pass_count)));
+            history.add_campaign(report.to_record());
+        }
+        let mut history: TestHistory = serde_json::from_str(&serde_json::to_string(&history).unwrap()).unwrap();
+        // The schedule of another diagnosis has had no false negative.
+        let mut report = create_report("c", 100, &[]);
+        report.rechecks.push(Recheck { diagnosis_id: 1, ..create_recheck(&report, &failure, 16) });
+        report.apply_history(history.clone());
+        assert_eq!(report.absent_causes[0].trend.status, Resolved, "{campaigns:?}");
+        assert_eq!(add_rechecked_campaign(&mut history, &failure, "c", 16), expected, "{campaigns:?}");
+    }
 }
 
 #[test]

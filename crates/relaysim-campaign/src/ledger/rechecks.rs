@@ -127,8 +127,11 @@ impl Ledger {
         let key = format!("recheck {} {campaign_id}", diagnosis.id);
         let list_id = self.submit_farm_request(&request, &list.trials, &key).await?.campaign.id;
 
-        let recheck =
-            Recheck { trial_count, ..Recheck::new(diagnosis.subject.cause.clone(), campaign, diagnosed_rate) };
+        let recheck = Recheck {
+            trial_count,
+            diagnosis_id: diagnosis.id,
+            ..Recheck::new(diagnosis.subject.cause.clone(), campaign, diagnosed_rate)
+        };
         let mut transaction = self.begin_write().await?;
         let query = sqlx::query("INSERT INTO rechecks VALUES ($1, $2, $3, $4, $5, $6) ON CONFLICT DO NOTHING");
         let query = query.bind(diagnosis.id).bind(campaign_id).bind(encode_text(&spec.test));

@@ -17,6 +17,9 @@ const MAX_REQUIRED_PASS_COUNT: u64 = 500;
 pub struct Recheck {
     /// The diagnosed cause.
     pub cause: CauseKey,
+    /// The diagnosis whose schedule runs.
+    #[serde(default)]
+    pub diagnosis_id: i64,
     /// The campaign whose build runs.
     pub campaign: CampaignReference,
     /// The rate of the schedule on the diagnosed build.
@@ -89,6 +92,7 @@ impl Recheck {
         let (is_complete, trial_count, run_count, failure_count, other_failure_count, pass_count) = Default::default();
         Self {
             cause,
+            diagnosis_id: 0,
             campaign,
             diagnosed_rate,
             is_complete,

@@ -123,6 +123,12 @@ pub struct CampaignRecord {
     pub rechecks: Vec<Recheck>,
 }
 
+impl CampaignRecord {
+    fn find_recheck(&self, cause: &CauseKey) -> Option<&Recheck> {
+        self.rechecks.iter().find(|recheck| recheck.cause.matches_cause(cause))
+    }
+}
+
 /// A cause that some campaign of a test had.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TrackedCause {
@@ -170,7 +176,7 @@ impl TestHistory {
         let continued_indices = HashSet::<usize>::from_iter(matches.iter().flatten().copied());
         for ((cause, seed_count), earlier_index) in record.causes.iter().zip(matches) {
             let earlier_trend = earlier_index.map(|index| earlier_causes[index].trend.clone());
-            let trend = CauseTrend::from_occurrence(earlier_trend, &record, *seed_count);
+            let trend = CauseTrend::from_occurrence(earlier_trend, &record, *seed_count, record.find_recheck(cause));
             let (id, diagnosis) = (cause.compute_id(), DiagnosisLink::default());
             self.causes.push(TrackedCause { id, cause: cause.clone(), trend, diagnosis });
         }
@@ -185,8 +191,7 @@ impl TestHistory {
             (!continued_indices.contains(&index) && !is_duplicate(&earlier.cause)).then_some(earlier)
         });
         for mut absent_cause in absent_causes.take(MAX_ABSENT_CAUSE_COUNT) {
-            let recheck = record.rechecks.iter().find(|recheck| recheck.cause.matches_cause(&absent_cause.cause));
-            absent_cause.trend.add_absence(&record, recheck);
+            absent_cause.trend.add_absence(&record, record.find_recheck(&absent_cause.cause));
             self.causes.push(absent_cause);
         }
         if !record.values.is_empty() {

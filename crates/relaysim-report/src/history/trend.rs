@@ -61,20 +61,29 @@ pub struct CauseTrend {
     /// While it is absent: the last runs of its diagnosed schedule.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub recheck: Option<Box<Recheck>>,
+    /// The last recheck that passed on a build with the cause. Passes of that schedule do not resolve the cause.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub false_negative_recheck: Option<Box<Recheck>>,
 }
 
 impl CauseTrend {
-    pub(super) fn from_occurrence(earlier: Option<Self>, record: &CampaignRecord, seed_count: u64) -> Self {
+    pub(super) fn from_occurrence(
+        earlier: Option<Self>,
+        record: &CampaignRecord,
+        seed_count: u64,
+        recheck: Option<&Recheck>,
+    ) -> Self {
         let (status, passed_count_before) = match &earlier {
             None => (CauseStatus::New, 0),
             Some(earlier) if earlier.status == CauseStatus::Resolved => (CauseStatus::Returned, 0),
             Some(earlier) => (CauseStatus::Ongoing, earlier.passed_count_since),
         };
-        let mut trend =
-            Self { status, passed_count_before, passed_count_since: 0, recheck: None, ..earlier.unwrap_or_default() };
+        let mut trend = Self { status, passed_count_before, passed_count_since: 0, ..earlier.unwrap_or_default() };
+        let earlier_recheck = trend.recheck.take();
         trend.first_seen.get_or_insert_with(|| record.campaign.clone());
         trend.add_rate(record, seed_count);
         trend.last_seen = trend.rates.last().cloned();
+        earlier_recheck.as_deref().into_iter().chain(recheck).for_each(|recheck| trend.record_false_negative(recheck));
         trend
     }
 
@@ -98,7 +107,9 @@ impl CauseTrend {
             .take()
             .filter(|earlier| earlier.campaign.build_id == campaign.build_id || self.status == CauseStatus::Resolved);
         self.recheck = recheck.cloned().map(Box::new).or(earlier_recheck);
+        recheck.into_iter().for_each(|recheck| self.record_false_negative(recheck));
         let result = self.recheck.as_deref().map(Recheck::compute_result);
+        let is_absence_proven = result == Some(RecheckResult::Absent) && self.find_false_negative().is_none();
         // The other cause then hides it from the campaign's seeds too.
         let is_hidden = self.recheck.as_ref().is_some_and(|recheck| recheck.other_failure_count > 0);
         if !is_hidden && self.last_seen.as_ref().is_some_and(has_same_configuration) {
@@ -110,12 +121,30 @@ impl CauseTrend {
             }
             CauseStatus::Resolved => {}
             _ if has_failed => self.status = CauseStatus::Unresolved,
-            _ if result == Some(RecheckResult::Absent) || (!is_hidden && self.is_absence_significant()) => {
+            _ if is_absence_proven || (!is_hidden && self.is_absence_significant()) => {
                 (self.status, self.resolved_in) = (CauseStatus::Resolved, Some(campaign.clone()));
             }
             _ => self.status = CauseStatus::Unresolved,
         }
         self.add_rate(record, 0);
+    }
+
+    /// Stores `recheck` if it found no cause on a build on which a seed with the same configuration had the cause.
+    fn record_false_negative(&mut self, recheck: &Recheck) {
+        let has_failed = self.rates.iter().any(|CauseRate { campaign, seed_count, .. }| {
+            *seed_count > 0
+                && campaign.build_id == recheck.campaign.build_id
+                && campaign.configuration_digest == recheck.campaign.configuration_digest
+        });
+        if has_failed && recheck.compute_result() == RecheckResult::Absent {
+            self.false_negative_recheck = Some(Box::new(recheck.clone()));
+        }
+    }
+
+    /// Returns `false_negative_recheck` if it ran the same schedule as `recheck`.
+    fn find_false_negative(&self) -> Option<&Recheck> {
+        let diagnosis_id = self.recheck.as_ref()?.diagnosis_id;
+        self.false_negative_recheck.as_deref().filter(|recheck| recheck.diagnosis_id == diagnosis_id)
     }
 
     fn add_rate(&mut self, record: &CampaignRecord, seed_count: u64) {
@@ -184,6 +213,9 @@ impl Display for CauseTrend {
             parts.push(format!("{} of other builds passed since{suffix}", format_seed_count(self.passed_count_since)));
         }
         parts.extend(self.recheck.iter().map(ToString::to_string));
+        parts.extend(self.find_false_negative().map(|Recheck { campaign, .. }| {
+            format!("its passes prove nothing, because it passed in {campaign}, which has the cause")
+        }));
         let rates = self.rates[self.rates.len().saturating_sub(MAX_SHOWN_RATE_COUNT)..].iter().map(|rate| {
             let digest = &rate.campaign.configuration_digest;
             let is_comparable = self.rates.last().is_some_and(|last| last.campaign.configuration_digest == *digest);
