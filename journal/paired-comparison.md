@@ -50,12 +50,35 @@ A Pareto p90 moves by one seed's rank, so it needs far more seeds. With the real
 0 of 200 with the rebuild (40 seeds) marked a change. All 10 comparisons of 100 seeds found a rise of 10% in both means and medians, and in the p90 of the gaps.
 Five found it in the p90 of the long gaps.
 
-The bucket values of a report's percentiles are up to 6.25% apart, which is too coarse for such a rise. A comparison interpolates within each seed's own buckets.
+## Buckets
+
+A campaign's buckets are up to 6.25% wide. The first version interpolated within each seed's buckets and left that error out of the interval. An exact rise of 10%
+read as 9.4% to 11.9%, which seemed tolerable. But timers give nearly equal values, and a limit of 5% then got wrong answers in both directions.
+
+| p90, limit of 5% | Interpolation alone | With the buckets' worst case | That, with buckets of 0.4% |
+| --- | --- | --- | --- |
+| 2,110 to 2,114 (+0.19%) | **Exceeded** | 0% to +11.1%: undecided | -0.38% to +0.38%: met |
+| 2,114 to 2,238 (+5.87%) | **Met** | -5.7% to +6.1%: undecided | +5.7% to +6.5%: exceeded |
+| +10% of 1,000 evenly spread values in each of 30 seeds | Not measured | +1.9% to +12.1%: undecided | +9.8% to +10.6%: exceeded |
+
+The lower bound takes the old values at the ends of their buckets and the new ones at the starts, and the upper bound the reverse. That alone is right, but
+an undecided limit exits with 0, so it would hide a rise of 10%. Both changes were needed. With both, 3 of 600 unchanged comparisons of the models marked a change.
+The p90's rise was found in 100, 0 and 59 of 100 comparisons of the three models above.
+
+Only a comparison's trials request the fine buckets, in a second map of `Distribution`. Replacing the buckets of every run was rejected for its size, and because stored totals and their rank
+moments are indexed by the coarse ones. A campaign's pass has the same JSON as before, and an archived build ignores the request.
+
+| Values of one name, log-uniform over a factor of 100 | JSON bytes in a campaign | In a comparison |
+| --- | --- | --- |
+| 1 | 103 | 130 |
+| 43 | 474 | 918 |
+| 1,000 | 1,038 | 10,989 |
+| 100,000 | 1,254 | 19,898 |
 
 ## Open work
 
-- An interval omits the interpolation's error: an exact rise of 10% read as 9.4% to 11.9%. By calculation, nearly equal values that cross
-  a bucket's edge read as +5%, which can give a wrong exit code for a smaller limit. Adding its worst case would hide that rise behind a limit of 5%.
-  Finer buckets in `Distribution` would fix both.
+- The comparisons of `udp-system` were not repeated with the fine buckets.
+- The client keeps 24 bytes per bucket of each run. By calculation, 100,000 seeds with 1,700 fine buckets each need 8 GB per name.
+- Equal histograms, extremes and sums in every seed count as no change. Values that move within their buckets and keep each sum go unnoticed.
 - Runs have one shard and, on one machine, no `--run-timeout`. Only failures run twice. An interrupted comparison starts again.
 - Each batch waits four times for its slowest run, and a farm's client downloads the schedules in sequence. No large comparison on a farm has been timed.

@@ -27,6 +27,8 @@ pub struct Observation {
     pub pause_event_count: Option<u64>,
     /// Postpones that pause until this virtual time.
     pub pause_time_ns: u64,
+    /// Whether `record_value` also fills the fine buckets. A shard ignores it.
+    pub records_fine_buckets: bool,
     /// A virtual time in nanoseconds, and the receiver of the tasks that are alive after it, or at an earlier end of the
     /// run. It is called on the side heap.
     pub task_listing: Option<(u64, TaskListHook)>,

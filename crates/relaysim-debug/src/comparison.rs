@@ -81,7 +81,15 @@ fn run_batch(
     let [first_build, second_build] = if is_new_first { [new, old] } else { [old, new] };
     let create_trial = |seed, schedule: Option<_>| {
         let saves_pass = schedule.is_none();
-        Trial { seed, schedule, branch: None, shard_assignment: None, cutoff: Duration::MAX, saves_pass }
+        Trial {
+            seed,
+            schedule,
+            branch: None,
+            shard_assignment: None,
+            cutoff: Duration::MAX,
+            saves_pass,
+            records_fine_buckets: true,
+        }
     };
     let trials = Vec::from_iter(seeds.iter().map(|&seed| create_trial(seed, None)));
     let mut first_runs = first_build.run_seeds(&trials, save_bundle)?;

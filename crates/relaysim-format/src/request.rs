@@ -90,6 +90,9 @@ pub struct Capture {
     /// Whether the summary of a pass lacks `schedule`, `trace` and `names`, which only its bundle needs. Older builds ignore it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub omits_pass_excerpt: bool,
+    /// Whether the recorded values of a run with one shard also have fine buckets. Older builds ignore it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub records_fine_buckets: bool,
     /// The `tracing` events to print.
     #[serde(default)]
     pub log_filter: crate::LogFilter,

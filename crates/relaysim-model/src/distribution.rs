@@ -6,6 +6,8 @@ use std::ops::Range;
 
 /// The bits of a number that its bucket omits. Four remain of the mantissa, so a bucket is at most 6.25% wide.
 const OMITTED_BIT_COUNT: u32 = 48;
+/// The same for a fine bucket, which is at most 0.4% wide.
+const FINE_OMITTED_BIT_COUNT: u32 = 44;
 /// Smaller magnitudes share the bucket of zero.
 const MIN_MAGNITUDE: f64 = 1.0 / (1_u64 << 32) as f64;
 /// Larger magnitudes share its bucket.
@@ -26,6 +28,9 @@ pub struct Distribution {
     pub sum: f64,
     /// The number of values by bucket index. Indexes have the order of the values.
     pub buckets: BTreeMap<i16, u64>,
+    /// The same with 16 times as many buckets, for the values of [`Self::add_precise_value`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub fine_buckets: BTreeMap<i16, u64>,
 }
 
 impl Distribution {
@@ -33,9 +38,17 @@ impl Distribution {
     pub fn add_value(&mut self, value: f64) {
         if value.is_finite() {
             self.add_totals(1, value, value, value);
-            *self.buckets.entry(compute_bucket_index(value)).or_default() += 1;
+            *self.buckets.entry(compute_bucket_index(value, OMITTED_BIT_COUNT)).or_default() += 1;
         } else {
             self.non_finite_count += 1;
+        }
+    }
+
+    /// Adds one value, also to `fine_buckets`.
+    pub fn add_precise_value(&mut self, value: f64) {
+        self.add_value(value);
+        if value.is_finite() {
+            *self.fine_buckets.entry(compute_bucket_index(value, FINE_OMITTED_BIT_COUNT)).or_default() += 1;
         }
     }
 
@@ -45,8 +58,8 @@ impl Distribution {
         if other.count > 0 {
             self.add_totals(other.count, other.min, other.max, other.sum);
         }
-        for (&index, count) in &other.buckets {
-            *self.buckets.entry(index).or_default() += count;
+        for (buckets, other) in [(&mut self.buckets, &other.buckets), (&mut self.fine_buckets, &other.fine_buckets)] {
+            other.iter().for_each(|(&index, count)| *buckets.entry(index).or_default() += count);
         }
     }
 
@@ -56,11 +69,23 @@ impl Distribution {
         self.sum = (self.sum + sum).clamp(f64::MIN, f64::MAX);
     }
 
-    /// Returns the range and the count of each bucket, in ascending order.
+    /// Returns the range and the count of each bucket, in ascending order. It uses `fine_buckets` if they have every value.
+    ///
+    /// A range contains its values, and can end with one. The magnitudes in the bucket of zero count as 0.
     pub fn list_ranges(&self) -> impl Iterator<Item = (Range<f64>, u64)> {
-        self.buckets.iter().map(|(&index, &count)| {
+        let (buckets, omitted_bit_count) = match self.fine_buckets.values().sum::<u64>() == self.count {
+            true => (&self.fine_buckets, FINE_OMITTED_BIT_COUNT),
+            false => (&self.buckets, OMITTED_BIT_COUNT),
+        };
+        buckets.iter().map(move |(&index, &count)| {
             let [start, end] = [-1, 1].map(|step| {
-                self.clamp_value(compute_bucket_value(index).midpoint(compute_bucket_value(index.saturating_add(step))))
+                let [center, neighbor] =
+                    [index, index.saturating_add(step)].map(|index| compute_bucket_value(index, omitted_bit_count));
+                self.clamp_value(match neighbor.abs() > MAX_MAGNITUDE {
+                    _ if index == 0 => 0.0,
+                    true => neighbor * f64::INFINITY,
+                    false => center.midpoint(neighbor),
+                })
             });
             (start..end, count)
         })
@@ -77,18 +102,18 @@ impl Distribution {
             remaining_count = remaining_count.saturating_sub(**count);
             remaining_count == 0
         });
-        bucket.map_or(self.max, |(&index, _)| self.clamp_value(compute_bucket_value(index)))
+        bucket.map_or(self.max, |(&index, _)| self.clamp_value(compute_bucket_value(index, OMITTED_BIT_COUNT)))
     }
 }
 
 /// Rounds to the nearest bucket, so integers up to 32 are exact.
-fn compute_bucket_index(value: f64) -> i16 {
+fn compute_bucket_index(value: f64, omitted_bit_count: u32) -> i16 {
     let offset = value.abs().clamp(MIN_MAGNITUDE, MAX_MAGNITUDE).to_bits() - MIN_MAGNITUDE.to_bits();
-    ((offset + (1 << (OMITTED_BIT_COUNT - 1))) >> OMITTED_BIT_COUNT) as i16 * value.signum() as i16
+    ((offset + (1 << (omitted_bit_count - 1))) >> omitted_bit_count) as i16 * value.signum() as i16
 }
 
-fn compute_bucket_value(index: i16) -> f64 {
-    let offset = u64::from(index.unsigned_abs()) << OMITTED_BIT_COUNT;
+fn compute_bucket_value(index: i16, omitted_bit_count: u32) -> f64 {
+    let offset = u64::from(index.unsigned_abs()) << omitted_bit_count;
     f64::from_bits(MIN_MAGNITUDE.to_bits() + offset) * f64::from(index.signum())
 }
 
@@ -112,6 +137,25 @@ mod tests {
             let (actual, expected) = (distribution.compute_percentile(percent), values[percent as usize * 10 - 1]);
             assert!((actual - expected).abs() <= expected.abs() * 0.032, "p{percent} is {actual}, expected {expected}");
         }
+    }
+
+    #[test]
+    fn ranges_contain_their_values_and_are_fine_only_if_all_values_are_precise() {
+        let values = Vec::from_iter((-3000..=3000).map(|index| f64::from(index).powi(7) / 7.0));
+        let (coarse, mut fine) = (create_distribution(&values), Distribution::default());
+        values.iter().for_each(|&value| fine.add_precise_value(value));
+        for (distribution, max_width) in [(&coarse, 0.0646), (&fine, 0.004)] {
+            let ranges = distribution.list_ranges().flat_map(|(range, count)| vec![range; count as usize]);
+            let ranges = Vec::from_iter(ranges);
+            assert_eq!(ranges.len(), values.len());
+            for (&value, Range { start, end }) in values.iter().zip(ranges) {
+                assert!((start..=end).contains(&value), "{value} is not in {start}..={end}");
+                assert!(end - start <= value.abs() * max_width || value.abs() > MAX_MAGNITUDE / 2.0, "{start}..={end}");
+            }
+        }
+        fine.add_distribution(&coarse);
+        let coarse_ranges = coarse.list_ranges().map(|(range, count)| (range, 2 * count));
+        assert_eq!(Vec::from_iter(fine.list_ranges()), Vec::from_iter(coarse_ranges));
     }
 
     #[test]

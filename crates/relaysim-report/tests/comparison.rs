@@ -1,6 +1,6 @@
 //! The paired comparison of two builds.
 
-use relaysim_format::{BuildId, Outcome, RunResult, RunSummary};
+use relaysim_format::{BuildId, Distribution, Outcome, RunResult, RunSummary};
 use relaysim_report::{ComparisonReport, Direction, Limit, LimitStatus, PairedRuns, PerBuild};
 use std::time::Duration;
 
@@ -12,8 +12,12 @@ const LEVELS: [fn(f64) -> f64; 3] = [
 ];
 
 fn create_outcome(values: impl IntoIterator<Item = f64>) -> Outcome {
+    create_outcome_with(values, Distribution::add_precise_value)
+}
+
+fn create_outcome_with(values: impl IntoIterator<Item = f64>, add_value: fn(&mut Distribution, f64)) -> Outcome {
     let mut summary = RunSummary { result: RunResult::Passed, ..RunSummary::from_usage_error(String::new()) };
-    values.into_iter().for_each(|value| summary.values.entry("join.ms".into()).or_default().add_value(value));
+    values.into_iter().for_each(|value| add_value(summary.values.entry("join.ms".into()).or_default(), value));
     Outcome::from_summary(&summary, Duration::ZERO, "worker").unwrap()
 }
 
@@ -72,6 +76,53 @@ fn limit_is_exceeded_only_beyond_the_interval() {
     assert_eq!(statuses, [Exceeded, Undecided, Met, Exceeded, UnknownValue]);
     for text in ["join", "join=1", "join.p75=1", "join.p90=-1%", "join.p90=nan"] {
         assert!(Limit::parse_text(text, Direction::Increase).is_err(), "{text}");
+    }
+}
+
+/// Compares runs whose p90 is `values[0]` in the old build and `values[1]` in the new one, with a limit of 5%.
+fn compare_constant_percentile(values: [f64; 2], add_value: fn(&mut Distribution, f64)) -> ComparisonReport {
+    // The extremes are in other buckets, so they do not narrow that of the percentile.
+    let create_outcome = |value| create_outcome_with([value; 30].into_iter().chain([-1e6, 1e6]), add_value);
+    compare_outcomes((0..20).map(|_| values.map(create_outcome)), &["join.ms.p90=5%"])
+}
+
+#[test]
+fn bucket_edges_do_not_decide_a_limit() {
+    let pairs = [[2110.0, 2114.0], [2114.0, 2238.0], [2114.0, 2900.0], [2900.0, 2114.0]];
+    let check_limits = |add_value| pairs.map(|values| compare_constant_percentile(values, add_value).limits[0].status);
+    use LimitStatus::*;
+    assert_eq!(check_limits(Distribution::add_value), [Undecided, Undecided, Exceeded, Met]);
+    assert_eq!(check_limits(Distribution::add_precise_value), [Met, Exceeded, Exceeded, Met]);
+}
+
+#[test]
+fn interval_contains_the_exact_change_of_a_percentile() {
+    for index in 0..100 {
+        let old = (2000.0 + 7.3 * f64::from(index)) * if index % 3 == 0 { -1.0 } else { 1.0 };
+        let new = old * (0.9 + 0.0021 * f64::from(index));
+        let add_value = [Distribution::add_value, Distribution::add_precise_value][index as usize % 2];
+        let change = compare_constant_percentile([old, new], add_value).values[0].changes["p90"];
+        for (estimate, expected) in
+            [(change.difference, new - old), (change.relative_difference, (new - old) / old.abs())]
+        {
+            let interval = estimate.lower..=estimate.upper;
+            assert!(interval.contains(&expected) && interval.contains(&estimate.value), "{old} to {new}: {change:?}");
+        }
+    }
+}
+
+#[test]
+fn fine_buckets_find_a_rise_of_a_dense_percentile() {
+    for (add_value, expected) in [
+        (Distribution::add_value as fn(&mut _, _), LimitStatus::Undecided),
+        (Distribution::add_precise_value, LimitStatus::Exceeded),
+    ] {
+        let outcomes = (0..30).map(|seed| {
+            let list_values = |factor| (0..1000).map(move |index| factor * f64::from(1200 + index + seed));
+            [1.0, 1.1].map(|factor| create_outcome_with(list_values(factor), add_value))
+        });
+        let report = compare_outcomes(outcomes, &["join.ms.p90=8%"]);
+        assert_eq!(report.limits[0].status, expected, "{report}");
     }
 }
 

@@ -2,7 +2,7 @@
 
 use crate::{AttemptError, Cancellation, Executable, Execution};
 use relaysim_format::protocol::Frame;
-use relaysim_format::{Branch, FaultSchedule, RunRequest, RunSpec, ShardAssignment};
+use relaysim_format::{Branch, Capture, FaultSchedule, RunRequest, RunSpec, ShardAssignment};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -23,15 +23,19 @@ pub struct Trial {
     /// Whether a worker saves the bundle of a pass too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub saves_pass: bool,
+    /// See [`Capture::records_fine_buckets`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub records_fine_buckets: bool,
 }
 
 impl Trial {
     /// Returns its request, with the test, the parameters and the shard count of `spec`.
     pub fn create_request(&self, spec: &RunSpec, hang_timeout: Duration) -> RunRequest {
-        let Self { seed, schedule, branch, shard_assignment, .. } = self.clone();
+        let Self { seed, schedule, branch, shard_assignment, records_fine_buckets, .. } = self.clone();
         let (test, parameters, shard_count) = (spec.test.clone(), spec.parameters.clone(), spec.shard_count);
         RunRequest {
             hang_timeout,
+            capture: Capture { records_fine_buckets, ..Capture::default() },
             ..RunRequest::new(RunSpec {
                 test,
                 seed,

@@ -12,6 +12,7 @@ fn create_trials(count: u64) -> Vec<Trial> {
         shard_assignment: None,
         cutoff: Duration::MAX,
         saves_pass: false,
+        records_fine_buckets: false,
     };
     (0..count).map(create_trial).collect()
 }

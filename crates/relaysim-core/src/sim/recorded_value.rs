@@ -37,7 +37,11 @@ fn add_value(world: &mut World, name: &str, value: f64) -> bool {
         world.values.insert(name.to_owned(), Default::default());
     }
     if !world.defer_observation(name, Some(value)) {
-        world.values.get_mut(name).expect("the name was inserted").add_value(value);
+        let distribution = world.values.get_mut(name).expect("the name was inserted");
+        match world.timeline.trace.observation.records_fine_buckets {
+            true => distribution.add_precise_value(value),
+            false => distribution.add_value(value),
+        }
     }
     true
 }

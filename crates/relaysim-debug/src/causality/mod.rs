@@ -288,6 +288,7 @@ impl BranchRunner<'_> {
             shard_assignment: spec.shard_assignment.clone(),
             cutoff,
             saves_pass: false,
+            records_fine_buckets: false,
         }
     }
 }

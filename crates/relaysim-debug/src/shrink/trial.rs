@@ -153,6 +153,7 @@ impl<'a> TrialRunner<'a> {
             shard_assignment: self.context.target.spec.shard_assignment.clone(),
             cutoff,
             saves_pass: false,
+            records_fine_buckets: false,
         }));
         let cancellation = &self.add_deadline(&Cancellation::new());
         let list = TrialList { target: &self.context.target, trials: &trials, cancellation };

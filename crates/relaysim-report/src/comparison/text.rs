@@ -55,8 +55,7 @@ impl Display for ComparisonReport {
                 let level = format_rate(self.confidence_level);
                 writeln!(
                     formatter,
-                    "\nAll intervals hold together with {level} confidence. * marks a change beyond chance.\n\
-                     Percentiles come from histograms, which can add an error of a few percent."
+                    "\nAll intervals hold together with {level} confidence. * marks a change beyond chance."
                 )?;
             }
         }
@@ -105,7 +104,7 @@ impl Display for LimitResult {
         let status = match self.status {
             LimitStatus::Met => "met",
             LimitStatus::Undecided => {
-                "not exceeded beyond chance, but the interval contains it; more seeds would narrow that"
+                "undecided, because the interval contains it; more seeds narrow that, down to the histograms' resolution"
             }
             LimitStatus::Exceeded => "EXCEEDED",
             LimitStatus::NotCompared => "cannot be checked, because too few seeds have the value",

@@ -10,13 +10,21 @@ use std::ops::Range;
 /// A larger factor between two ratios counts as infinite, because its square could overflow.
 const MAX_FACTOR: f64 = 1e30;
 
-/// The values with one name that one run recorded. Within a bucket, they count as evenly spread.
+/// The values with one name that one run recorded.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct SeedValues {
     pub count: f64,
     sum: f64,
     /// The range of each bucket, and the number of values up to its end.
     buckets: Vec<(Range<f64>, f64)>,
+}
+
+/// Where the values of a bucket are assumed to be in its range.
+#[derive(Clone, Copy, PartialEq)]
+enum BucketPosition {
+    Start,
+    Uniform,
+    End,
 }
 
 /// An estimate, and its confidence interval.
@@ -53,10 +61,14 @@ impl SeedValues {
     }
 
     /// Returns the number of values up to `threshold`, and that of all values.
-    fn compute_rank(&self, threshold: f64) -> (f64, f64) {
-        let index = self.buckets.partition_point(|(range, _)| range.end <= threshold);
+    fn compute_rank(&self, threshold: f64, position: BucketPosition) -> (f64, f64) {
+        let index = self.buckets.partition_point(|(range, _)| match position {
+            BucketPosition::Start => range.start <= threshold,
+            BucketPosition::Uniform | BucketPosition::End => range.end <= threshold,
+        });
         let rank = index.checked_sub(1).map_or(0.0, |index| self.buckets[index].1);
-        let bucket = self.buckets.get(index).filter(|(range, _)| range.start < threshold);
+        let bucket =
+            self.buckets.get(index).filter(|(range, _)| position == BucketPosition::Uniform && range.start < threshold);
         let part =
             bucket.map(|(Range { start, end }, end_rank)| (end_rank - rank) * (threshold - start) / (end - start));
         (rank + part.unwrap_or_default(), self.count)
@@ -114,28 +126,44 @@ impl<'a> Pairs<'a> {
 
     /// The interval has the thresholds at which the rank among the new values equals that of the old percentile among
     /// the old ones, within chance. Unlike a standard error of the percentile, that is valid at a gap too.
+    ///
+    /// Each bound takes the values of the two builds at opposite ends of their buckets, so it holds wherever they are.
     pub fn compare_percentiles(self, percent: u64) -> Change {
+        use BucketPosition::{End, Start, Uniform};
         let fraction = percent as f64 / 100.0;
-        let compute_fraction = |side: usize, threshold| {
-            Ratio::from_seeds(self.pairs.iter().map(|pair| pair[side].compute_rank(threshold))).compute_value()
+        let compute_fraction = |side: usize, threshold, position| {
+            let ranks = self.pairs.iter().map(|pair| pair[side].compute_rank(threshold, position));
+            Ratio::from_seeds(ranks).compute_value()
         };
-        let [old, new] = [0, 1].map(|side| {
-            find_threshold(f64::NEG_INFINITY, f64::INFINITY, |threshold| compute_fraction(side, threshold) >= fraction)
-        });
+        let find_percentile = |side, position| {
+            let is_reached = |threshold| compute_fraction(side, threshold, position) >= fraction;
+            find_threshold(f64::NEG_INFINITY, f64::INFINITY, is_reached)
+        };
+        let [old, new] = [0, 1].map(|side| find_percentile(side, Uniform));
         if self.pairs.iter().all(|[first, second]| first == second) {
             return Change::new(old, new, [0.0; 2]);
         }
         // One value is the least uncertainty of a rank. The largest value would otherwise seem to have none.
         let min_error = 1.0 / self.pairs.iter().map(|[old, _]| old.count).sum::<f64>();
-        let compute_radius = |threshold| {
-            let terms =
-                self.pairs.iter().map(|[first, second]| [first.compute_rank(old), second.compute_rank(threshold)]);
-            self.critical_value * Ratio::compute_paired_error(&Vec::from_iter(terms), [1.0; 2]).hypot(min_error)
+        let [old_start, old_end] = [Start, End].map(|position| find_percentile(0, position));
+        let find_bound = |old, [old_position, new_position]: [BucketPosition; 2], sign: f64| {
+            let is_reached = |threshold| {
+                let terms = Vec::from_iter(self.pairs.iter().map(|[first, second]| {
+                    [first.compute_rank(old, old_position), second.compute_rank(threshold, new_position)]
+                }));
+                let radius = self.critical_value * Ratio::compute_paired_error(&terms, [1.0; 2]).hypot(min_error);
+                compute_fraction(1, threshold, new_position) + sign * radius >= fraction
+            };
+            let new = find_percentile(1, new_position);
+            let (start, end) = if sign > 0.0 { (f64::NEG_INFINITY, new) } else { (new, f64::INFINITY) };
+            find_threshold(start, end, is_reached)
         };
-        let bounds = [(f64::NEG_INFINITY, new, 1.0), (new, f64::INFINITY, -1.0)].map(|(start, end, sign)| {
-            let is_reached = |threshold| compute_fraction(1, threshold) + sign * compute_radius(threshold) >= fraction;
-            find_threshold(start, end, is_reached) - old
-        });
-        Change::new(old, new, bounds)
+        let [lower, upper] = [find_bound(old_end, [End, Start], 1.0), find_bound(old_start, [Start, End], -1.0)];
+        let mut change = Change::new(old, new, [lower - old_end, upper - old_start]);
+        let [first, second] =
+            [old_start, old_end].map(|old| Change::new(old, new, [lower - old, upper - old]).relative_difference);
+        change.relative_difference.lower = first.lower.min(second.lower);
+        change.relative_difference.upper = first.upper.max(second.upper);
+        change
     }
 }

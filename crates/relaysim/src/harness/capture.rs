@@ -74,6 +74,7 @@ pub(super) fn create_observation() -> Observation {
         ends_after_checkpoint: capture.ends_after_checkpoint,
         pause_event_count: copy_without_padding(&capture.pause_event_count),
         pause_time_ns: capture.pause_time_ns,
+        records_fine_buckets: capture.records_fine_buckets,
         task_listing: capture.task_list_time_ns.map(|time_ns| (time_ns, task_list::accept_request())),
     }
 }

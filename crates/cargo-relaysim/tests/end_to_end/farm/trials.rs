@@ -72,6 +72,9 @@ fn compare_gives_both_builds_the_same_faults_here_and_on_a_farm() {
         .assert_contains("+10% (+10% to +10%) *")
         .assert_contains("start_ms.p90=5%: EXCEEDED")
         .assert_contains("start_ms.mean=0: met");
+    run_compare(&["--new=./1", "--max-increase=timer_ms.p50=5%"])
+        .assert_exit_code(1)
+        .assert_contains("timer_ms.p50=5%: EXCEEDED");
     run_compare(&["--new=./1", "--max-increase=stop_ms.p90=5%"])
         .assert_exit_code(2)
         .assert_contains("no compared seed has");

@@ -19,6 +19,9 @@ fn periodic(sim: &mut relaysim::Sim) {
         let name = if revision == 2 { "renamed" } else { "server" };
         sim.add_host(name, move || {
             relaysim::record_value("start_ms", (100 + seed) as f64 * (1.0 + 0.1 * f64::from(revision)));
+            // Both medians are in one bucket of a campaign's histogram.
+            let median = if revision == 1 { 2238.0 } else { 2114.0 };
+            [1.0, median, median, median, 1e6].into_iter().for_each(|value| relaysim::record_value("timer_ms", value));
             std::future::pending::<std::io::Result<()>>()
         });
         if revision == 3 {
