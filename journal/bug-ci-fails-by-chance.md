@@ -21,3 +21,10 @@ Nothing checks that a new fixture's crates are in the lock file. Patroni's own d
 | The test of uninitialized stack bytes failed after an unrelated edit | The unused word of a `None` in the request carried an address of the main thread's stack | The request's padding stays off the run's stack |
 | Under load, the ledger's PostgreSQL tests timed out while they migrated | All of them waited for one migration lock | The fixture migrates one at a time, so no such test contends for that lock |
 | At a load of 175, a coordinator of a stack test could not connect within 5 s | Unoptimized SCRAM and certificate parsing took a second of CPU time | Tests optimize those two crates |
+
+## Two failures at a load average of 120
+
+- A test project deleted each executable that named its directory. An executable also names the project that compiled its dependencies, so that project's end could
+  delete another's executable between cargo and the copy. An executable is now kept while it names another directory that exists. The race has no test.
+- `endless_and_invalid_seeds_are_named_with_commands_that_reproduce_them` once got a timed-out run without its virtual time, after 12.7 s of wall time for a `--run-timeout` of 1 s.
+  It passed when repeated. The cause was not found.
