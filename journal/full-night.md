@@ -30,6 +30,7 @@ machines, to test the set-up; that campaign uploaded the build. The other worker
 | One verdict per seed | 50,000 distinct seeds: 48,140 passed, and 1,860 failed with one cause. The checker found no violation in 566,846 requests, of which 28,410 failed |
 | No mismatch in 3,000 second runs on other machines | None in 4,251, of which 4,219 ran on another virtual machine |
 | 100 random failures replay outside the farm | All 100, on the client's machine. All bundles could be downloaded |
+| The cause is diagnosed | Later, because 29d8267f has no automatic diagnosis: c06500ad opened a `pg_dump` of the ledger, and `farm diagnose` took 189 s with 6 jobs on an overloaded machine. 2 of 40 faults remain, a restart of an edge and loss on an origin, and they fail 48 of 64 new seeds |
 | At most 1.05 x 3,204 s + 120 s = 3,484 s | 3,409 s |
 
 ## Where the time went
@@ -145,7 +146,6 @@ That is about 905 of 1,000 core-hours, and leaves just under a tenth to spare. T
 
 ## Open work
 
-- The cause has not been diagnosed on a farm: 29d8267f has no automatic diagnosis. The ledger was saved with `pg_dump` for that.
 - Seed 49220 lengthened the tail by 35 s. Its third execution was probably a duplicate of the slow second one, and a seed with a holder got no lease for its verdict.
   Three workers on one machine reproduced that. Two passes now revoke such a duplicate.
 - The recording proxy should stream downloads.
