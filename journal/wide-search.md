@@ -55,6 +55,11 @@ at 65 to 75 s: their check needs 60 s, so no run gets shorter, and every round c
 
 A farm of 50 jobs on an overloaded machine took 0.4 and 0.6 s for a round of very short trials, and 1.2 and 3 s for a first round. No full-size failure has been measured.
 
+## On 200 workers
+
+The simulated jobs omit planning, the farm's delays and slow machines, and one machine cannot run 200 full-size trials at once. The question for a cluster of 200 cores is whether
+full-size failures then need a median of at most 4 replays to reach 8 faults, and 10 for a complete page.
+
 ## Each change
 
 | Change | Failures, jobs | Geometric mean before and after |
