@@ -60,6 +60,27 @@ A farm of 50 jobs on an overloaded machine took 0.4 and 0.6 s for a round of ver
 The simulated jobs omit planning, the farm's delays and slow machines, and one machine cannot run 200 full-size trials at once. The question for a cluster of 200 cores is whether
 full-size failures then need a median of at most 4 replays to reach 8 faults, and 10 for a complete page.
 
+3ae6b3ba ran on 25 machines with 8 jobs each (AMD EPYC, with other tenants), with full-size failures of seven bugs of `tcp-system`, once each. A replay was timed alone on the client's machine, as the better of two.
+The page is that of `farm upload`.
+
+| Failure | Faults | Replay (s) | Until 8 faults (s; replays; rounds with a gain) | Until the page (s; replays; its faults) |
+| --- | --- | --- | --- | --- |
+| `dirty_read` | 8,881 | 7.99 | 5.3; 0.7; 3 | 53.7; 6.7; 4 |
+| | 2,220 | 1.55 | 3.5; 2.3; 3 | |
+| `early_acknowledgement` | 3,096 | 0.78 | 1.1; 1.4; 1 | 7.6; 9.7; 1 |
+| `fatal_lookup` | 3,673 | 1.53 | 8.2; 5.4; 2 | 59.0; 38; 2 |
+| | 2,220 | 1.78 | 8.8; 4.9; 2 | |
+| `missing_keepalive` | 3,742 | 1.92 | 27.3; 14.2; 7 | 56.9; 30; 2 |
+| | 2,224 | 2.37 | 16.0; 6.7; 4 | |
+| `reused_request_id` | 2,675 | 0.49 | 2.6; 5.3; 2 | 38.2; 77; 2 |
+| `stale_watch_revision` | 3,740 | 2.40 | 32.8; 13.7; 8 | 79.2; 33; **345** |
+| | 2,194 | 2.52 | 22.0; 8.7; 5 | |
+| `volatile_deduplication` | 2,855 | 0.79 | 4.3; 5.5; 3 | 14.2; 18; 4 |
+| **Median** | | | **5.4** | **30** |
+
+**Both targets were missed.** The simulated jobs had assumed that a trial takes as long as a replay. The replay of 1.53 s took a median of 2.8 s (1.8 to 5.2) on the workers with eight at once, and a round of such trials took 4.1 s, because
+it waits for nine tenths of them. The first search on the fresh workers took 4.8 s more, for the download of the build.
+
 ## Each change
 
 | Change | Failures, jobs | Geometric mean before and after |
