@@ -74,6 +74,6 @@ coordinator, but workers would need a route to S3, and the embedded store has no
 
 ## The load during the capacity runs
 
-The runs of the manual's [capacity table](../docs/farm.md#capacity) had a load average of 55 to 105, except for two on SQLite:
+The runs of the capacity table in `docs/farm.md` at 7153d485 had a load average of 55 to 105, except for two on SQLite:
 about 10 for 7,600 verdicts/s with reused outcomes, and 26 to 83 for 3,300 verdicts/s with every seed executed.
 [one-store.md](one-store.md) has the runs with builds and bundles in PostgreSQL.

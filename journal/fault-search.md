@@ -7,7 +7,7 @@ for 94% of the time. In a prototype, more bursts gained 2.6x to 7.4x and trigger
 bug, and a corpus of earlier runs added nothing to triggers, so each seed now draws one of the two, and there is no corpus.
 
 **On a system that was held out, failures per core-second rose 6.5x at the small size and about 300x at the full size.** One
-bug of ten became 3x rarer. docs/faults.md has the table. The goal of 15x at the small size was missed.
+bug of ten became 3x rarer. [The last section](#the-held-out-system) has the table. The goal of 15x at the small size was missed.
 
 ## Keeping correct code alive
 
@@ -62,7 +62,7 @@ burst into three automatic ones of 1 to 3 faults, and keeps an eighth of the tim
   proportional to the unused bursts, and disabling a common edge for good, need neither a gain nor a timer. They were not compared directly.
 - The small size cannot reach 15x this way. Three held-out bugs already failed about 20% of the sparse seeds, which allows at most 5x.
 
-With the method of the manual's table, `udp-system` gains 4.0x at the small size: from 0.30x (`overwritten_cache_slot`) to 89x (`stale_table_reply`).
+With the method of [that table](#the-held-out-system), `udp-system` gains 4.0x at the small size: from 0.30x (`overwritten_cache_slot`) to 89x (`stale_table_reply`).
 
 ## Cost of the guards
 
@@ -111,3 +111,27 @@ The guards give wrong line coverage (prototype: 16 of 62 "never run" lines were 
 `-Cinstrument-coverage`. A bitmap of nonzero counters per seed would be smaller, but LLVM derives most regions by subtracting counters, so
 it needs the sums. Workers could sum them, but a killed worker would then lose seeds, and a repeated seed would count twice. Each
 verdict holds its counters instead, and the command sums them.
+
+## The held-out system
+
+Core-seconds per failure for the planted bugs of [`tcp-system`](../examples/relay-systems/README.md), with `burst_count(1..=4)`
+and with the default profile. The profile was tuned on other systems, and frozen before this one first ran.
+
+| Bug | 12 hosts, 65 s: `1..=4` | Default | Gain | 200 hosts, 600 s: `1..=4` | Default | Gain |
+| --- | --- | --- | --- | --- | --- | --- |
+| `dirty_read` | 99 | 1.6 | 60x | Over 6,100 | 23 | 260x |
+| `stale_watch_revision` | 15 | 1.1 | 14x | Over 6,000 | 11 | 530x |
+| `reused_request_id` | 6.0 | 0.17 | 35x | 2,000 | 5.8 | 340x |
+| `volatile_deduplication` | 2.5 | 0.11 | 23x | 3,000 | 4.2 | 720x |
+| `stuck_circuit_breaker` | 2.2 | 1.2 | 1.9x | 2,000 | 30 | 66x |
+| `early_acknowledgement` | 0.90 | 0.061 | 15x | | | |
+| `missing_keepalive` | 0.71 | 0.17 | 4.2x | | | |
+| `negative_latency` | 0.16 | 0.051 | 3.2x | | | |
+| `leaked_permit` | 0.14 | 0.41 | **0.34x** | | | |
+| `fatal_lookup` | 0.13 | 0.086 | 1.6x | | | |
+| **Geometric mean** | | | **6.5x** | | | **300x** |
+
+Each figure is the run time of one execution per seed of a `--release` build, on cloud machines, divided by the failures, or
+by 1 if there is none. The seeds start at 1,000,000: 10,000 and 4,000 at the small size, and 300 and 100 at the full size. The
+full-size figures for `1..=4`, and the first small one, have at most 3 failures each, so they are uncertain by a factor of 2 or more.
+Dense faults can mask a bug, which is why one seed in 16 keeps the lowest intensity.

@@ -46,7 +46,7 @@ After that fix, all are equal.
 
 ## Result
 
-With `--pgo`, `tcp-proxy` is [1.74 times](../docs/performance.md#tcp-programs) as fast as at eed4887, so **the target is still missed**.
+With `--pgo`, `tcp-proxy` is [1.74 times](release-speed.md#tcp-programs) as fast as at eed4887, so **the target is still missed**.
 That build preceded the fix above, which this program does not reach. Its profile is flat: the lookahead 13%, `receive_segment` 11%,
 `memmove` 10%. `signalling` has no write of 2 KiB, so it uses no blocks.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The targets were 2x eed4887 on `tcp-proxy` and 1.5x on `signalling`, two of the [frozen programs](programs.md). **Both are
-missed**; the [manual](../docs/performance.md#tcp-programs) has the figures. Before this work, `tcp-proxy` took about 1.2 times
+missed**; [another entry](release-speed.md#tcp-programs) has the figures. Before this work, `tcp-proxy` took about 1.2 times
 as long as at eed4887 and `signalling` 1.1 times, although each has 12-13% fewer deliveries. Speedups here are per run.
 
 Both programs have 1 ms of jitter, so a tick has few packets. Prefetching the sockets of one tick hid nothing, and `Slab::get`

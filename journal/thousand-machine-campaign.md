@@ -1,6 +1,15 @@
 # The campaign on 1,000 machines
 
-The results are in docs/farm.md. This entry records how the campaign was sized, and what it does not show.
+This entry records how a campaign of 14,000 full-size seeds on one-core machines was sized, and what it does not show.
+[The night of 50,000](full-night.md) came later.
+
+| Measure | Result |
+| --- | --- |
+| Workers | 993. 100 of them and a coordinator were destroyed on the way |
+| Verdicts, one per seed | 13,450 passed and 550 failed, with one cause |
+| Duration, and its ratio to the total run time per worker | 1,475 s; 1.13, with the mean of 927 workers |
+| Second runs on another machine | 3,390, with no hash mismatch |
+| Replays of random failures outside the farm | 10 of 10 matched |
 
 ## Rehearsals
 
