@@ -1,4 +1,4 @@
-//! The top-level modules of a layered crate, its directories among them, must not import each other in a cycle.
+//! The top-level modules of a crate, its directories among them, must not import each other in a cycle.
 
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use std::collections::{BTreeMap, BTreeSet};
@@ -6,7 +6,8 @@ use std::fs;
 use std::path::Path;
 use walkdir::WalkDir;
 
-const LAYERED_CRATES: &[&str] = &["relaysim-core", "relaysim-guard"];
+/// It has tokio's public modules, of which `runtime` and `task` name each other's types.
+const EXEMPT_CRATE: &str = "relaysim-tokio";
 
 /// For each top-level module, the names directly below the crate root that its paths use.
 type ImportGraph = BTreeMap<String, BTreeSet<String>>;
@@ -95,13 +96,17 @@ fn find_cycle(mut graph: ImportGraph) -> Vec<String> {
 }
 
 #[test]
-fn layered_crates_have_no_import_cycle() {
-    for name in LAYERED_CRATES {
-        let graph = read_import_graph(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates").join(name).join("src"));
-        assert!(graph.values().flatten().any(|module| graph.contains_key(module)), "{name} has no imports");
+fn no_crate_has_an_import_cycle() {
+    let entries = fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates")).unwrap();
+    let (mut import_count, mut cycles) = (0, Vec::new());
+    for entry in entries.map(Result::unwrap).filter(|entry| entry.file_name() != EXEMPT_CRATE) {
+        let graph = read_import_graph(&entry.path().join("src"));
+        import_count += graph.values().flatten().filter(|&module| graph.contains_key(module)).count();
         let cycle = find_cycle(graph);
-        assert!(cycle.is_empty(), "in {name}, these modules import each other in a cycle: {}", cycle.join(" -> "));
+        cycles.extend((!cycle.is_empty()).then(|| format!("{}: {}", entry.file_name().display(), cycle.join(" -> "))));
     }
+    assert_ne!(import_count, 0);
+    assert!(cycles.is_empty(), "these modules import each other in a cycle: {cycles:#?}");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use crate::diagnostic::print_diagnostic;
 use crate::executor_selection::ExecutorArguments;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
-use crate::farm::download::resolve_build_path;
+use crate::farm_client::download::resolve_build_path;
 use crate::run::{MessageFormat, parse_parameters};
 use anyhow::{Context, anyhow, ensure};
 use relaysim_campaign::{CampaignSpec, SeedRange};

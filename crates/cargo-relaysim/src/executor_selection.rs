@@ -1,7 +1,7 @@
 //! The options that say where the trials of a command run.
 
 use crate::exit::CommandResult;
-use crate::farm::trials::FarmTrialExecutor;
+use crate::farm_client::trials::FarmTrialExecutor;
 use crate::run::{count_cores, parse_job_count, parse_priority};
 use relaysim_debug::{LocalTrialExecutor, TrialExecutor};
 use relaysim_format::BuildId;

@@ -13,6 +13,7 @@ mod exit;
 mod explain;
 mod export;
 mod farm;
+mod farm_client;
 mod help;
 mod init;
 mod installation;

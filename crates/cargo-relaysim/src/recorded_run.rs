@@ -26,7 +26,7 @@ pub struct RecordedRun {
 
 impl BundleArguments {
     pub fn load_run(&self) -> CommandResult<RecordedRun> {
-        let path = crate::farm::download::resolve_bundle_path(&self.bundle)?;
+        let path = crate::farm_client::download::resolve_bundle_path(&self.bundle)?;
         let bundle = relaysim_runner::read_bundle(&path).map_err(CommandError::from_usage)?;
         Ok(RecordedRun { bundle, path, runner: self.runner.clone() })
     }

@@ -1,56 +1,18 @@
 //! Invocations of cargo in the mirror.
 
-use std::env;
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::thread;
 
-use anstream::{AutoStream, ColorChoice};
 use cargo_metadata::Metadata;
 
 use crate::BuildOptions;
+use crate::cargo_command::{create_cargo_command, uses_color};
 use crate::error::{BuildError, IoContext};
 use crate::mirror::Mirror;
+use crate::package::get_directory;
 use crate::toolchain::Toolchain;
-use crate::workspace::get_directory;
-
-/// Returns a cargo command with the user's global options.
-pub(crate) fn create_bare_command(options: &BuildOptions, subcommand: &str) -> Command {
-    let mut command = Command::new(env::var_os("CARGO").unwrap_or_else(|| "cargo".into()));
-    command.arg(subcommand).args(options.format_global_arguments());
-    command
-}
-
-/// Returns a cargo command with the user's global options that writes to `output_directory`.
-///
-/// It keeps the current directory, from which cargo and rustup find the user's configuration.
-pub(crate) fn create_cargo_command(
-    options: &BuildOptions,
-    subcommand: &str,
-    manifest_path: &Path,
-    output_directory: &Path,
-) -> Command {
-    let mut command = create_bare_command(options, subcommand);
-    command.arg("--manifest-path").arg(manifest_path);
-    // Test executables are intermediate artifacts, and the build lock does not cover the user's `build.build-dir`.
-    command.env("CARGO_TARGET_DIR", output_directory).env("CARGO_BUILD_BUILD_DIR", output_directory);
-    // aws-lc, the default provider of rustls, would otherwise seed itself from the CPU's timestamp counter.
-    command.env("AWS_LC_SYS_NO_JITTER_ENTROPY", "1");
-    // `cargo test` sets these for a delegating test. They would rerun build scripts that watch them, like ring's.
-    for name in env::vars_os().filter_map(|(name, _)| name.into_string().ok()) {
-        if name.starts_with("CARGO_PKG_") || name.starts_with("CARGO_MANIFEST_") || name == "OUT_DIR" {
-            command.env_remove(name);
-        }
-    }
-    command
-}
-
-/// Cargo cannot decide this itself, because its stderr is a pipe.
-fn uses_color() -> bool {
-    env::var_os("CARGO_TERM_COLOR").is_none_or(|choice| choice != "never")
-        && AutoStream::choice(&std::io::stderr()) != ColorChoice::Never
-}
 
 pub(crate) struct Cargo<'a> {
     pub options: &'a BuildOptions,

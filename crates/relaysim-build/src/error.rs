@@ -78,17 +78,14 @@ pub enum BuildError {
     )]
     PathDependency { name: &'static str, dependent: String },
     #[error(
-        "tokio {version} is not supported; this version of relaysim needs tokio 1.{oldest} to 1.{newest}: allow one of \
-         those in Cargo.toml and run `cargo update tokio --precise VERSION`, or use another version of relaysim",
-        oldest = crate::tokio_support::SUPPORTED_MINOR_VERSIONS.start(),
-        newest = crate::tokio_support::SUPPORTED_MINOR_VERSIONS.end()
+        "tokio {version} is not supported; this version of relaysim needs tokio 1.{oldest_minor} to 1.{newest_minor}: \
+         allow one of those in Cargo.toml and run `cargo update tokio --precise VERSION`, or use another version of relaysim"
     )]
-    UnsupportedTokio { version: String },
+    UnsupportedTokio { version: String, oldest_minor: u64, newest_minor: u64 },
     #[error(
-        "this copy of tokio has no {path}, which a simulation must replace; use a published version up to 1.{newest}",
-        newest = crate::tokio_support::SUPPORTED_MINOR_VERSIONS.end()
+        "this copy of tokio has no {path}, which a simulation must replace; use a published version up to 1.{newest_minor}"
     )]
-    MissingTokioModule { path: PathBuf },
+    MissingTokioModule { path: PathBuf, newest_minor: u64 },
     #[error("the facade did not replace `{name}`: the dependency graph still contains {package}")]
     IneffectivePatch { name: &'static str, package: String },
     #[error(

@@ -21,8 +21,8 @@ use crate::filesystem::{self, list_files};
 use crate::generated_package::{GeneratedPackage, get_source_url};
 use crate::log_overlay::{self, Edit};
 use crate::manifest::{MANIFEST_FILE, get_or_insert_table};
+use crate::package::get_directory;
 use crate::tokio_support::EDITS;
-use crate::workspace::get_directory;
 
 /// The replacement of one semver-compatible series of a crate.
 struct Facade {

@@ -11,7 +11,7 @@ use toml::{Table, Value, toml};
 use crate::BuildError;
 use crate::filesystem::write_if_changed;
 use crate::manifest::{MANIFEST_FILE, get_or_insert_table};
-use crate::reference_tree::iterate_nodes;
+use crate::package::iterate_nodes;
 
 /// Precedes a number in the build metadata of a copy's version. `probe/original_directory.rs` removes both.
 pub(crate) const COPY_VERSION_SUFFIX: &str = "relaysim-copy-";
@@ -79,7 +79,7 @@ impl GeneratedPackage {
         for key in ["autobins", "autoexamples", "autotests", "autobenches"] {
             package.insert_value(&["package"], key, false);
         }
-        let original_directory = crate::workspace::get_directory(template).display().to_string();
+        let original_directory = crate::package::get_directory(template).display().to_string();
         package.insert_value(&["package", "metadata"], ORIGINAL_KEY, original_directory);
         package
     }

@@ -14,7 +14,7 @@ use syn::visit::Visit;
 
 use crate::error::BuildError;
 use crate::mirror::Mirror;
-use crate::workspace::list_source_files;
+use crate::package::list_source_files;
 use crate::{filesystem, iteration_counts};
 
 const ATTRIBUTE: &str = "global_allocator";

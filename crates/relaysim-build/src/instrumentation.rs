@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use cargo_metadata::{Metadata, Package};
 
 use crate::Optimization;
-use crate::workspace::{list_rust_files, list_source_files};
+use crate::package::{list_rust_files, list_source_files};
 
 /// A guard on each control-flow edge, for automatic triggers. journal/fault-search.md has their cost.
 const EDGE_FLAGS: [&str; 4] = [

@@ -16,6 +16,7 @@
 #![deny(clippy::print_stderr, clippy::print_stdout)]
 
 mod cargo;
+mod cargo_command;
 mod compile;
 mod coverage;
 mod crypto_overlay;
@@ -34,6 +35,7 @@ mod log_overlay;
 mod manifest;
 mod mirror;
 mod options;
+mod package;
 mod pgo;
 mod post_link;
 mod profile;

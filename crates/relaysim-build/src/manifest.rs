@@ -10,6 +10,7 @@ use toml::{Table, Value};
 use crate::error::{BuildError, IoContext};
 use crate::filesystem::hash_to_file_name;
 
+pub(crate) const LOCK_FILE: &str = "Cargo.lock";
 pub(crate) const MANIFEST_FILE: &str = "Cargo.toml";
 
 pub(crate) fn read_manifest(directory: &Path) -> Result<Table, BuildError> {

@@ -24,8 +24,7 @@ use toml::Table;
 
 use crate::error::{BuildError, IoContext};
 use crate::filesystem;
-use crate::manifest::{self, MANIFEST_FILE};
-use crate::resolve::LOCK_FILE;
+use crate::manifest::{self, LOCK_FILE, MANIFEST_FILE};
 
 pub(crate) struct Mirror {
     root: PathBuf,
@@ -86,7 +85,7 @@ impl Mirror {
         // or one inside it, does not apply to a symlink.
         for package in &workspace.packages {
             if package.targets.iter().any(|target| target.is_custom_build()) {
-                let directories = list_ignored_directories(crate::workspace::get_directory(package));
+                let directories = list_ignored_directories(crate::package::get_directory(package));
                 directories.iter().try_for_each(|directory| mirror.expand_directory(directory))?;
             }
         }

@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use cargo_metadata::{Artifact, Metadata, Node, Package, PackageId};
+use cargo_metadata::{Artifact, Metadata, Package, PackageId};
 
 use crate::BuildError;
 use crate::cargo::Cargo;
 use crate::facade::Patch;
+use crate::package::iterate_nodes;
 
 /// The output of `cargo tree` without the facades. A package is identified as `NAME vVERSION`.
 #[derive(Debug, Default, PartialEq)]
@@ -109,10 +110,6 @@ fn is_replaced(package: &Package, patches: &[Patch]) -> bool {
 
 fn index_packages(graph: &Metadata) -> BTreeMap<&PackageId, &Package> {
     graph.packages.iter().map(|package| (&package.id, package)).collect()
-}
-
-pub(crate) fn iterate_nodes(graph: &Metadata) -> impl Iterator<Item = &Node> {
-    graph.resolve.iter().flat_map(|resolve| &resolve.nodes)
 }
 
 /// Returns each dependency by its dependent and the crate name that it has there.

@@ -11,8 +11,8 @@ use crate::cargo::Cargo;
 use crate::filesystem::{
     clear_modification_time, copy_modification_time, hash_to_file_name, read_or_empty, write_if_changed,
 };
+use crate::manifest::LOCK_FILE;
 
-pub(crate) const LOCK_FILE: &str = "Cargo.lock";
 /// relaysim depends on its facades under this cfg, which no compilation sets.
 const FACADE_SOURCES_FLAG: &str = "--cfg=relaysim_facade_sources";
 

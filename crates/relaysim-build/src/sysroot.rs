@@ -11,9 +11,9 @@ use cargo_metadata::Metadata;
 use crate::error::{BuildError, IoContext};
 use crate::facade::require_package;
 use crate::filesystem::{self, link_missing_entries, list_files, read_or_empty};
+use crate::package::get_directory;
 use crate::rustflags::SIMULATION_FLAGS;
 use crate::toolchain::Toolchain;
-use crate::workspace::get_directory;
 
 /// `probe/main.rs` reads this file. It is written last, so it marks a complete sysroot.
 const LIBC_SUFFIX_FILE: &str = "libc_suffix.rs";

@@ -12,7 +12,8 @@ use toml::{Table, Value, toml};
 use crate::description::describe_target;
 use crate::manifest::get_or_insert_table;
 use crate::mirror::Mirror;
-use crate::workspace::{depends_on_relaysim, get_directory};
+use crate::package::get_directory;
+use crate::workspace::depends_on_relaysim;
 use crate::{BuildError, BuildOptions};
 
 /// Returns the targets of `packages` that `options` selects, and that can contain a simulation test.

@@ -46,7 +46,7 @@ pub(crate) const EDITS: &[Edit] = &[
 ];
 
 /// A later version gets a warning. If it adds a path to its real scheduler or clock, the guard still applies.
-pub(crate) const SUPPORTED_MINOR_VERSIONS: RangeInclusive<u64> = 38..=55;
+const SUPPORTED_MINOR_VERSIONS: RangeInclusive<u64> = 38..=55;
 
 /// The overlay's files that only some minor versions have.
 const VERSIONED_FILES: [(&str, RangeInclusive<u64>); 3] =
@@ -68,7 +68,7 @@ pub(crate) fn check_overlay<'a>(
 ) -> Result<(), BuildError> {
     let (oldest_minor, newest_minor) = SUPPORTED_MINOR_VERSIONS.into_inner();
     if version.minor < oldest_minor {
-        return Err(BuildError::UnsupportedTokio { version: version.to_string() });
+        return Err(BuildError::UnsupportedTokio { version: version.to_string(), oldest_minor, newest_minor });
     } else if version.minor > newest_minor {
         let _ = writeln!(
             std::io::stderr(),
@@ -80,7 +80,7 @@ pub(crate) fn check_overlay<'a>(
         VERSIONED_FILES.iter().all(|(name, minor_versions)| file != name || minor_versions.contains(&version.minor))
     };
     let mut paths = overlay_files.into_iter().filter(is_expected).map(|file| source_directory.join(file));
-    paths.find(|path| !path.is_file()).map_or(Ok(()), |path| Err(BuildError::MissingTokioModule { path }))
+    paths.find(|path| !path.is_file()).map_or(Ok(()), |path| Err(BuildError::MissingTokioModule { path, newest_minor }))
 }
 
 #[cfg(test)]

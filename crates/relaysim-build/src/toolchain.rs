@@ -5,11 +5,10 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use crate::cargo::create_cargo_command;
+use crate::cargo_command::create_cargo_command;
 use crate::error::{BuildError, IoContext};
 use crate::filesystem::{hash_to_file_name, read_or_empty, write_if_changed};
-use crate::manifest::MANIFEST_FILE;
-use crate::resolve::LOCK_FILE;
+use crate::manifest::{LOCK_FILE, MANIFEST_FILE};
 use crate::{BuildOptions, rustflags};
 
 const LOCK_EDITS: &str = include_str!("../probe/lock_edits.rs");

@@ -1,13 +1,14 @@
 //! The user's workspace and its packages.
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use cargo_metadata::{Metadata, MetadataCommand, Package};
 
 use crate::error::IoContext;
 use crate::facade::Patch;
 use crate::manifest::MANIFEST_FILE;
+use crate::package::list_source_files;
 use crate::reference_tree::ReferenceTree;
 use crate::{BuildError, BuildOptions};
 
@@ -61,28 +62,6 @@ pub(crate) fn depends_on_relaysim(package: &Package) -> bool {
 
 fn join_names(packages: &[&Package]) -> String {
     packages.iter().map(|package| package.name.as_str()).collect::<Vec<_>>().join(", ")
-}
-
-pub(crate) fn get_directory(package: &Package) -> &Path {
-    package.manifest_path.as_std_path().parent().expect("a manifest path has a parent")
-}
-
-/// Returns the root file of each target, and the Rust files in the `src` and `tests` directories.
-pub(crate) fn list_source_files(package: &Package) -> impl Iterator<Item = PathBuf> {
-    let directory = get_directory(package);
-    let sources = ["src", "tests"].into_iter().flat_map(move |name| list_rust_files(&directory.join(name)));
-    let roots = package.targets.iter().map(|target| path_clean::clean(&target.src_path));
-    sources.chain(roots.filter(|path| is_rust_file(path)))
-}
-
-/// Returns the Rust files below `directory`, except those in a directory named `target`.
-pub(crate) fn list_rust_files(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
-    let entries = walkdir::WalkDir::new(directory).into_iter().filter_entry(|entry| entry.file_name() != "target");
-    entries.flatten().map(walkdir::DirEntry::into_path).filter(|path| is_rust_file(path))
-}
-
-fn is_rust_file(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension == "rs")
 }
 
 /// Returns the names of the workspace members and of the path dependencies, except relaysim's and the patched ones.

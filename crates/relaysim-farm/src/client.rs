@@ -3,12 +3,14 @@
 mod connector;
 mod diagnosis;
 mod transport;
+mod trial_results;
 
 pub use connector::{ClientSecurity, PLAIN_HTTP_VARIABLE};
+pub use trial_results::TrialResults;
 
+use crate::Token;
 use crate::api::{self, BuildStatus, VerdictPage};
 use crate::build_archive::{BuildForm, compress_build, extract_build};
-use crate::{Token, TrialResults};
 use bytes::Bytes;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse, FailureOrigin};

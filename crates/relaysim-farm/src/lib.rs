@@ -9,8 +9,8 @@ mod client;
 mod remote;
 mod server;
 mod token;
-mod trial_results;
 
+pub use client::TrialResults;
 pub use client::{ClientSecurity, FarmClient, PLAIN_HTTP_VARIABLE};
 pub use remote::RemoteCoordinator;
 pub use reqwest::Url;
@@ -19,4 +19,3 @@ pub use server::{
     open_s3_store, serve_farm,
 };
 pub use token::Token;
-pub use trial_results::TrialResults;

@@ -2,14 +2,12 @@
 //!
 //! A build ends with its description: the JSON, the 64-bit offset of that JSON, and the magic number.
 
-use crate::trailer::{append_trailer, find_trailer};
+use crate::trailer::{DESCRIPTION_MAGIC, append_trailer, find_trailer};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::io::{self, Read, Seek};
 use std::path::PathBuf;
-
-pub(crate) const MAGIC: &[u8; 8] = b"RSIMDESC";
 
 /// The package, target, features, profile and sources of a build.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,12 +66,12 @@ impl BuildDescription {
 
     /// Appends the description to the contents of a build. It omits the commit, which must not affect the build ID.
     pub fn append_to_build(&self, build: &mut (impl io::Write + Seek)) -> io::Result<()> {
-        append_trailer(build, MAGIC, &Self { commit: None, ..self.clone() })
+        append_trailer(build, DESCRIPTION_MAGIC, &Self { commit: None, ..self.clone() })
     }
 
     /// Returns the description at the end of `build`, if it has one.
     pub fn read_from_build(build: &mut (impl Read + Seek)) -> io::Result<Option<Self>> {
-        Ok(find_trailer(build, MAGIC)?.map(|(description, _)| description))
+        Ok(find_trailer(build, DESCRIPTION_MAGIC)?.map(|(description, _)| description))
     }
 }
 

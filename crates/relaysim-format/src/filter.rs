@@ -1,7 +1,6 @@
 //! Selects the events that a run streams. Filtering inside the run keeps gigabytes of events out of the pipe.
 
-use crate::protocol::CapturedEvent;
-use crate::{AddressId, Endpoint, EventKind, HostId, Protocol, SegmentHeader, TaskId};
+use crate::{AddressId, Endpoint, EventKind, HostId, Protocol, SegmentHeader, TaskId, TraceRecord};
 use fixedbitset::FixedBitSet;
 use serde::{Deserialize, Serialize};
 
@@ -101,4 +100,15 @@ impl EventSelector {
         }
         is_selected
     }
+}
+
+/// A streamed trace event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CapturedEvent<'a> {
+    /// The event's index in the trace.
+    pub index: u64,
+    /// The encoded event.
+    pub record: TraceRecord,
+    /// The attachment that the event's kind defines.
+    pub attachment: &'a [u8],
 }

@@ -5,6 +5,7 @@
 //! and checkpoints, and ends with the summary. Only these two streams are used, so an emulator or a container can wrap
 //! the process.
 
+pub use crate::filter::CapturedEvent;
 use crate::json::{decode_json, encode_json};
 use crate::{
     Checkpoint, RunRequest, RunSummary, ShardAssignment, ShardMessage, ShardProfile, SnapshotState, TraceRecord,
@@ -71,17 +72,6 @@ pub struct LogLine {
     pub host: String,
     /// The line, without its terminator.
     pub text: String,
-}
-
-/// A streamed trace event.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CapturedEvent<'a> {
-    /// The event's index in the trace.
-    pub index: u64,
-    /// The encoded event.
-    pub record: TraceRecord,
-    /// The attachment that the event's kind defines.
-    pub attachment: &'a [u8],
 }
 
 /// A message from a run's process.

@@ -1,6 +1,6 @@
 //! The input of a run.
 
-use crate::protocol::CapturedEvent;
+use crate::filter::CapturedEvent;
 use crate::{Branch, Checkpoint, EventFilter, FaultSchedule, ShardAssignment, ShardCount};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -3,15 +3,13 @@
 //! They are appended to the executable, so a build stays one file and its ID covers them. The layout is the executable,
 //! the libraries, a JSON index of names and byte ranges, the 64-bit offset of that index, and the magic number.
 
-use crate::trailer::{append_trailer, find_trailer, read_range};
+use crate::trailer::{LIBRARIES_MAGIC, append_trailer, find_trailer, read_range};
 use std::io::{self, Read, Seek};
 use std::ops::Range;
 use std::path::Path;
 
 /// The name under which a build stores its dynamic loader.
 pub const LOADER_NAME: &str = "loader";
-
-pub(crate) const MAGIC: &[u8; 8] = b"RSIMLIBS";
 
 /// A file name and its contents.
 pub type SharedLibrary = (String, Vec<u8>);
@@ -23,12 +21,12 @@ pub fn append_libraries(build: &mut Vec<u8>, libraries: &[SharedLibrary]) {
         index.push((name, build.len()..build.len() + contents.len()));
         build.extend(contents);
     }
-    append_trailer(&mut io::Cursor::new(build), MAGIC, &index).expect("writing to memory cannot fail");
+    append_trailer(&mut io::Cursor::new(build), LIBRARIES_MAGIC, &index).expect("writing to memory cannot fail");
 }
 
 /// Returns the libraries of `build`. A static build has none.
 pub fn read_libraries(build: &mut (impl Read + Seek)) -> io::Result<Vec<SharedLibrary>> {
-    let Some((index, index_offset)) = find_trailer::<Vec<(String, Range<u64>)>>(build, MAGIC)? else {
+    let Some((index, index_offset)) = find_trailer::<Vec<(String, Range<u64>)>>(build, LIBRARIES_MAGIC)? else {
         return Ok(Vec::new());
     };
     let mut previous_end = 0;

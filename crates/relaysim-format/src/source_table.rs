@@ -1,12 +1,10 @@
 //! The fingerprint of each line of the user's sources, in a trailer of the build.
 
 use crate::SourceFingerprint;
-use crate::trailer::{append_trailer, find_trailer};
+use crate::trailer::{SOURCE_TABLE_MAGIC, append_trailer, find_trailer};
 use std::collections::BTreeMap;
 use std::fmt::Write as _;
 use std::io::{self, Read, Seek, Write};
-
-pub(crate) const MAGIC: &[u8; 8] = b"RSIMLINE";
 
 /// Maps each path to its records, `LINE:TEXT_HASH,CONTEXT_HASH,IS_UNIQUE;` each. A lookup parses only one of them.
 #[derive(Debug, Default)]
@@ -34,11 +32,11 @@ impl SourceTable {
 
     /// Appends the table to the contents of a build.
     pub fn append_to_build(&self, build: &mut (impl Write + Seek)) -> io::Result<()> {
-        append_trailer(build, MAGIC, &self.0)
+        append_trailer(build, SOURCE_TABLE_MAGIC, &self.0)
     }
 
     /// Returns the table of `build`, or an empty one.
     pub fn read_from_build(build: &mut (impl Read + Seek)) -> io::Result<Self> {
-        Ok(Self(find_trailer(build, MAGIC)?.unwrap_or_default().0))
+        Ok(Self(find_trailer(build, SOURCE_TABLE_MAGIC)?.unwrap_or_default().0))
     }
 }

@@ -6,9 +6,11 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 
 const FOOTER_LENGTH: u64 = 16;
+pub(crate) const DESCRIPTION_MAGIC: &[u8; 8] = b"RSIMDESC";
+pub(crate) const SOURCE_TABLE_MAGIC: &[u8; 8] = b"RSIMLINE";
+pub(crate) const LIBRARIES_MAGIC: &[u8; 8] = b"RSIMLIBS";
 /// The trailers that a build can have, from its end.
-const MAGICS: [&[u8; 8]; 3] =
-    [crate::build_description::MAGIC, crate::source_table::MAGIC, crate::shared_libraries::MAGIC];
+const MAGICS: [&[u8; 8]; 3] = [DESCRIPTION_MAGIC, SOURCE_TABLE_MAGIC, LIBRARIES_MAGIC];
 
 pub(crate) fn append_trailer(
     build: &mut (impl Write + Seek),

@@ -1,7 +1,7 @@
 //! What a simulated descriptor names, its readiness, and the waits of blocking calls.
 
 use crate::errors::{convert_result, create_error, require_virtual_std};
-use crate::local::{self, OpenFile};
+use crate::local::{self, OpenFile, combine_events};
 use libc::*;
 use relaysim_core::net::{DescriptorSettings, QueuedReader, Socket};
 use relaysim_core::process::{block_thread, is_std_virtualized};
@@ -43,11 +43,6 @@ pub(crate) fn is_simulated(descriptor: c_int) -> bool {
 #[inline]
 pub(crate) fn with_target<T: From<i8>>(descriptor: c_int, operation: impl FnOnce(&Target) -> io::Result<T>) -> T {
     convert_result(Target::require(descriptor).and_then(|target| operation(&target)))
-}
-
-/// Returns the union of the flags whose condition is true.
-pub(crate) fn combine_events<const COUNT: usize>(conditions: [(c_int, bool); COUNT]) -> c_int {
-    conditions.into_iter().filter(|&(_, is_set)| is_set).fold(0, |events, (flag, _)| events | flag)
 }
 
 #[cold]

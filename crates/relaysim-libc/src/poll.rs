@@ -186,7 +186,8 @@ pub unsafe fn epoll_ctl(descriptor: c_int, operation: c_int, target: c_int, even
 
 /// `epoll_wait(2)`.
 pub unsafe fn epoll_wait(descriptor: c_int, output: *mut epoll_event, capacity: c_int, timeout_ms: c_int) -> c_int {
-    with_local_file(descriptor, |target, epoll: &Epoll| {
+    with_local_file(descriptor, |file, epoll: &Epoll| {
+        let target = Target::Local(file.clone());
         let take_events = || if capacity > 0 { epoll.take_events(capacity as usize) } else { create_error(EINVAL) };
         let events = target.retry_operation(Direction::Read, convert_timeout(timeout_ms), Restart::Never, take_events);
         let events = events.transpose()?.unwrap_or_default();

@@ -15,20 +15,9 @@ use relaysim_core::signal::{
     get_signal_mask, notify_listeners, notify_runtime_listeners, postpone_blocked_signal, set_signal_mask,
     terminate_process,
 };
-use std::cell::RefCell;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::mem::{transmute, zeroed};
-
-/// The action of each signal for which the process has a listening task.
-pub(crate) type ActionTable = RefCell<BTreeMap<c_int, libc::sigaction>>;
-
-/// The signals whose action a thread has run itself, so that the listening task must not.
-pub(crate) type HandledSignals = RefCell<BTreeSet<c_int>>;
-
-/// For each signal that tokio listens for, the handler that was installed before its own.
-pub(crate) type ChainedHandlers = RefCell<BTreeMap<c_int, sighandler_t>>;
 
 const DELIVERABLE_SIGNALS: [c_int; 7] = [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIGXFSZ];
 

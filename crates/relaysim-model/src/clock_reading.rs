@@ -1,4 +1,4 @@
-//! What the core passes to the guard when code under test reads a clock.
+//! The readings of a host's clocks, and the direction of their steps.
 
 /// The clocks of a host at one instant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -9,4 +9,15 @@ pub struct ClockReading {
     pub boot_ns: u64,
     /// `CLOCK_REALTIME`: time since the Unix epoch.
     pub wall_ns: u64,
+}
+
+/// The sign of a step of the wall clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize, strum::Display)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum ClockDirection {
+    /// To a later time.
+    Forward,
+    /// To an earlier time.
+    Backward,
 }

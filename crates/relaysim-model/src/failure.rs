@@ -226,9 +226,3 @@ impl Failure {
         Self { location: Some(format!("{}:{}", location.file(), location.line())), ..self }
     }
 }
-
-impl From<Failure> for crate::RunResult {
-    fn from(failure: Failure) -> Self {
-        Self::Failed(Box::new(failure))
-    }
-}

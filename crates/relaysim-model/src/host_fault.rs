@@ -1,45 +1,7 @@
 //! Faults of a host's process, clocks and disk.
 
-use crate::{Fault, FaultKind};
-use serde::{Deserialize, Serialize};
+use crate::{ClockDirection, Fault, FaultKind, Signal};
 use std::time::Duration;
-
-/// A Unix signal. The discriminant is its number on Linux.
-///
-/// ```
-/// # use relaysim_model::{Fault, Signal};
-/// let reload = Fault::signal("edge-0", Signal::Sighup);
-/// ```
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
-#[serde(rename_all = "lowercase")]
-#[strum(serialize_all = "UPPERCASE")]
-#[repr(u8)]
-pub enum Signal {
-    /// `SignalKind::hangup()`.
-    Sighup = 1,
-    /// `SignalKind::interrupt()` and `ctrl_c()`.
-    Sigint = 2,
-    /// `SignalKind::quit()`.
-    Sigquit = 3,
-    /// `SignalKind::user_defined1()`.
-    Sigusr1 = 10,
-    /// `SignalKind::user_defined2()`.
-    Sigusr2 = 12,
-    /// `SignalKind::terminate()`.
-    #[default]
-    Sigterm = 15,
-}
-
-/// The sign of a step of the wall clock.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, strum::Display)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum ClockDirection {
-    /// To a later time.
-    Forward,
-    /// To an earlier time.
-    Backward,
-}
 
 impl FaultKind {
     /// Whether the fault ends the host's process and starts a new incarnation. A client cannot be its target.

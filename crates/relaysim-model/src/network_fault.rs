@@ -1,7 +1,7 @@
 //! Constructors of the faults that affect paths, addresses, NAT gateways and name lookup.
 
 use crate::link::MAX_BITS_PER_SECOND;
-use crate::{Fault, FaultKind, Link};
+use crate::{Fault, FaultKind, FaultType, Link, Traffic};
 use std::time::Duration;
 
 impl FaultKind {
@@ -89,5 +89,30 @@ impl Fault {
     /// Adds `delay` to each name lookup that `host` starts.
     pub fn dns_delay(host: impl Into<String>, delay: Duration, duration: Duration) -> Self {
         Self::new(FaultKind::DnsDelay { delay }, host, duration)
+    }
+}
+
+impl Fault {
+    /// Restricts the fault to `traffic`. After several calls, a packet must meet every condition.
+    ///
+    /// It applies to `loss`, `delay`, `isolate`, `partition`, `hold`, `link` and `send_error`.
+    ///
+    /// ```
+    /// # use {relaysim_model::{Fault, Traffic}, std::time::Duration};
+    /// let fault = Fault::partition("eu-*", "!eu-*", Duration::from_secs(5)).only(Traffic::Udp);
+    /// assert_eq!(fault.to_string(), "partition eu-* <-> !eu-* for 5s, only udp");
+    /// ```
+    #[must_use]
+    pub fn only(mut self, traffic: Traffic) -> Self {
+        self.traffic.push(traffic);
+        self
+    }
+}
+
+impl FaultType {
+    /// Whether [`Fault::only`] applies to this type.
+    pub fn can_select_traffic(self) -> bool {
+        use FaultType::*;
+        matches!(self, Loss | Delay | Isolate | Partition | Hold | Link | SendError)
     }
 }

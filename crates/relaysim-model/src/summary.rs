@@ -178,3 +178,9 @@ pub struct DivergentEvent {
     /// The event, or `None` if this side's trace ends before it.
     pub record: Option<TraceRecord>,
 }
+
+impl From<Failure> for RunResult {
+    fn from(failure: Failure) -> Self {
+        Self::Failed(Box::new(failure))
+    }
+}

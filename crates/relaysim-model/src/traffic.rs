@@ -1,10 +1,9 @@
 //! The parts of the traffic to which a fault can be restricted.
 
-use crate::{Fault, FaultType};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
-/// A condition on packets, for [`Fault::only`]. An ICMP error belongs to the flow of the datagram that provoked it.
+/// A condition on packets, for [`Fault::only`](crate::Fault::only). An ICMP error belongs to the flow of the datagram that provoked it.
 ///
 /// ```
 /// # use {relaysim_model::{Fault, Traffic}, std::time::Duration};
@@ -36,31 +35,6 @@ impl Traffic {
             }
             _ => Ok(()),
         }
-    }
-}
-
-impl Fault {
-    /// Restricts the fault to `traffic`. After several calls, a packet must meet every condition.
-    ///
-    /// It applies to `loss`, `delay`, `isolate`, `partition`, `hold`, `link` and `send_error`.
-    ///
-    /// ```
-    /// # use {relaysim_model::{Fault, Traffic}, std::time::Duration};
-    /// let fault = Fault::partition("eu-*", "!eu-*", Duration::from_secs(5)).only(Traffic::Udp);
-    /// assert_eq!(fault.to_string(), "partition eu-* <-> !eu-* for 5s, only udp");
-    /// ```
-    #[must_use]
-    pub fn only(mut self, traffic: Traffic) -> Self {
-        self.traffic.push(traffic);
-        self
-    }
-}
-
-impl FaultType {
-    /// Whether [`Fault::only`] applies to this type.
-    pub fn can_select_traffic(self) -> bool {
-        use FaultType::*;
-        matches!(self, Loss | Delay | Isolate | Partition | Hold | Link | SendError)
     }
 }
 

@@ -3,7 +3,7 @@
 //! They change faster than scans can follow, and a run that streams buffers evicts them between two polls. See
 //! journal/video-speed.md.
 
-use crate::{CACHE_LINE_SIZE, PrefetchedSlot, prefetch_lines};
+use crate::{CACHE_LINE_SIZE, prefetch_lines};
 use std::alloc::Layout;
 use std::num::NonZeroU32;
 use std::ops::Range;
@@ -291,7 +291,7 @@ impl BlockLogs {
     #[inline(always)]
     pub fn start_poll(
         &mut self,
-        slots: &[impl PrefetchedSlot],
+        get_future_addresses: impl Fn(usize) -> Option<Range<usize>>,
         index: usize,
         next_indices: impl Iterator<Item = usize>,
     ) {
@@ -299,7 +299,7 @@ impl BlockLogs {
             if let Some(log) = self.0.get_mut(index)
                 && !std::mem::replace(&mut log.is_prefetched, true)
             {
-                log.prefetch_blocks(slots[index].get_future_addresses().unwrap_or_default());
+                log.prefetch_blocks(get_future_addresses(index).unwrap_or_default());
             }
         };
         prefetch_task(index);

@@ -4,8 +4,8 @@
 //! and no bundle was saved meanwhile. A build is deleted only if that directory exists and is empty. So a command that
 //! is killed keeps its build, and so does a build that an earlier release or [`crate::archive_build`] has stored.
 
-use crate::storage::{StorageError, get_build_path, read_build, write_build};
-use crate::write_durably;
+use crate::storage::{get_build_path, read_build, write_build};
+use crate::{StorageError, write_durably};
 use relaysim_format::BuildId;
 use std::cmp::Reverse;
 use std::fs::{self, File};
@@ -51,7 +51,7 @@ pub fn claim_build(executable: &Path, output_directory: &Path) -> Result<BuildCl
 }
 
 /// Keeps a build for good, if commands have claimed it.
-pub(crate) fn pin_build(output_directory: &Path, build_id: BuildId) -> Result<(), StorageError> {
+fn pin_build(output_directory: &Path, build_id: BuildId) -> Result<(), StorageError> {
     let (_lock, claim_directory) = (lock_claims(output_directory), get_claim_directory(output_directory, build_id));
     if claim_directory.exists() { write_durably(&claim_directory.join("pinned"), b"") } else { Ok(()) }
 }
@@ -107,4 +107,12 @@ fn find_latest_bundle_time(output_directory: &Path) -> io::Result<Option<SystemT
         }
     }
     Ok(latest_time)
+}
+
+/// Durably copies `executable` into `output_directory` for good, replacing a damaged copy. Returns its ID and its new path.
+pub fn archive_build(executable: &Path, output_directory: &Path) -> Result<(BuildId, PathBuf), StorageError> {
+    let (build_id, contents) = read_build(executable)?;
+    pin_build(output_directory, build_id)?;
+    let path = get_build_path(output_directory, build_id);
+    write_build(&path, &contents).map(|()| (build_id, path))
 }

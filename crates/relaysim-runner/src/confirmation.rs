@@ -4,6 +4,7 @@
 //! build falls back to the original input, so that input confirms its failures.
 
 use crate::divergence::is_truncation;
+use crate::seed_resolution::create_confirmation_spec;
 use crate::verdict_policy::{compute_hang_timeout, is_hang};
 use crate::{AttemptError, Cancellation, EarlierExecution, Executable, SeedExecution, describe_divergence};
 use relaysim_format::{Bundle, RunRequest, RunSpec};
@@ -21,11 +22,6 @@ pub enum ReplayError {
     /// It hung before the recorded failure.
     #[error("the replay exceeded the hang timeout before it reached the failure")]
     Incomplete,
-}
-
-/// Returns the input with which the failure in `bundle` must recur.
-pub(crate) fn create_confirmation_spec(bundle: &Bundle) -> RunSpec {
-    if bundle.summary.is_from_older_build() { bundle.spec.clone() } else { bundle.create_replay_spec() }
 }
 
 /// Returns the request for the execution of `spec` that follows `earlier`. After a completed failure it is the replay.

@@ -46,7 +46,7 @@ pub fn open_build(path: &Path, expected: BuildId) -> Result<Executable, StorageE
     executable.map_err(convert_copy_error)
 }
 
-pub(crate) struct Export {
+struct Export {
     pub bundle: Vec<u8>,
     file: File,
 }
@@ -59,7 +59,7 @@ impl Export {
 }
 
 /// Returns `None` if the file is not an export.
-pub(crate) fn read_export(path: &Path) -> Result<Option<Export>, StorageError> {
+fn read_export(path: &Path) -> Result<Option<Export>, StorageError> {
     // Reading from a pipe would consume the start of a bundle.
     if !path.is_file() {
         return Ok(None);
@@ -80,4 +80,13 @@ pub(crate) fn read_export(path: &Path) -> Result<Option<Export>, StorageError> {
     let mut bundle = vec![0; bundle_length as usize];
     file.read_exact(&mut bundle).map_err(|_| create_error(BundleError::ChecksumMismatch))?;
     Ok(Some(Export { bundle, file }))
+}
+
+/// Reads and verifies a bundle file, or the bundle in an export.
+pub fn read_bundle(path: &Path) -> Result<Bundle, StorageError> {
+    let contents = match read_export(path)? {
+        Some(export) => export.bundle,
+        None => read_bounded(path, MAX_BUNDLE_BYTES as u64)?,
+    };
+    Bundle::decode(&contents).map_err(|error| StorageError::InvalidBundle { path: path.into(), error })
 }

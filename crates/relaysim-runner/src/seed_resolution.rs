@@ -1,7 +1,6 @@
 //! Takes a seed from its executions to the outcome and bundle of its verdict, for campaigns and plain `cargo test` alike.
 
 use crate::Execution;
-use crate::confirmation::create_confirmation_spec;
 use crate::divergence::is_proven_truncation;
 use crate::verdict_policy::{Comparison, PrefixCheck, compare_outcomes, describe_nondeterminism, is_hang};
 use relaysim_format::{
@@ -122,4 +121,9 @@ fn reconstruct_bundle(outcome: &Outcome, other: &Bundle) -> Bundle {
         ..other.summary.clone()
     };
     Bundle { summary, log_tail: Default::default(), ..other.clone() }
+}
+
+/// Returns the input with which the failure in `bundle` must recur.
+pub(crate) fn create_confirmation_spec(bundle: &Bundle) -> RunSpec {
+    if bundle.summary.is_from_older_build() { bundle.spec.clone() } else { bundle.create_replay_spec() }
 }

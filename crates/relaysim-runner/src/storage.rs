@@ -3,11 +3,9 @@
 //! An output directory holds each build at `builds/<build ID>`. A bundle anywhere below that directory finds it, and
 //! so does one anywhere in the workspace that has the default output directory, `.relaysim`.
 
+use crate::StorageError;
 use crate::durable_file::replace_file;
-use crate::escape_control_characters;
-use relaysim_format::{
-    BuildId, Bundle, BundleError, FaultSchedule, MAX_BUNDLE_BYTES, ScheduleError, parse_schedule_with_lines,
-};
+use relaysim_format::{BuildId, FaultSchedule, parse_schedule_with_lines};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read};
 use std::os::unix::fs::PermissionsExt;
@@ -15,37 +13,6 @@ use std::path::{Path, PathBuf};
 
 pub(crate) const MAX_BUILD_BYTES: u64 = 4 << 30;
 const MAX_SCHEDULE_BYTES: u64 = 16 << 20;
-
-/// Why a file cannot be used.
-#[derive(Debug, thiserror::Error)]
-#[expect(missing_docs, reason = "each message describes its variant and fields")]
-pub enum StorageError {
-    #[error("cannot read {path}: {error}")]
-    Read { path: PathBuf, error: io::Error },
-    #[error("cannot write {path}: {error}")]
-    Write { path: PathBuf, error: io::Error },
-    #[error("{path} exceeds the size limit of {} MiB", .limit_bytes >> 20)]
-    TooLarge { path: PathBuf, limit_bytes: u64 },
-    #[error("{path}:{}", escape_control_characters(&.error.to_string()))]
-    InvalidSchedule { path: PathBuf, error: ScheduleError },
-    #[error("{path}: {}", escape_control_characters(&.error.to_string()))]
-    InvalidBundle { path: PathBuf, error: BundleError },
-    #[error(
-        "the build of {bundle_path} is missing: copy builds/{build_id} from the campaign's output directory into \
-         the bundle's directory or one of its ancestors"
-    )]
-    MissingBuild { bundle_path: PathBuf, build_id: BuildId },
-    #[error(
-        "the build {path} is truncated, modified or a different build: its digest is {actual}, expected {expected}"
-    )]
-    BuildMismatch { path: PathBuf, expected: BuildId, actual: BuildId },
-    #[error("the build {path} is truncated, modified or a different build: {error}")]
-    InvalidBuildStream { path: PathBuf, error: io::Error },
-    #[error(
-        "{path}: the export has format version {actual}, and this release reads version {expected}; upgrade relaysim"
-    )]
-    UnsupportedExportVersion { path: PathBuf, actual: u32, expected: u32 },
-}
 
 /// Reads a schedule file. Also returns the `path:line` of each fault.
 pub fn read_schedule(path: &Path) -> Result<(FaultSchedule, Vec<String>), StorageError> {
@@ -56,26 +23,9 @@ pub fn read_schedule(path: &Path) -> Result<(FaultSchedule, Vec<String>), Storag
     Ok((schedule, lines.iter().map(|line| format!("{}:{line}", path.display())).collect()))
 }
 
-/// Reads and verifies a bundle file, or the bundle in an export.
-pub fn read_bundle(path: &Path) -> Result<Bundle, StorageError> {
-    let contents = match crate::export::read_export(path)? {
-        Some(export) => export.bundle,
-        None => read_bounded(path, MAX_BUNDLE_BYTES as u64)?,
-    };
-    Bundle::decode(&contents).map_err(|error| StorageError::InvalidBundle { path: path.into(), error })
-}
-
 /// Returns the path at which `output_directory` stores a build.
 pub fn get_build_path(output_directory: &Path, build_id: BuildId) -> PathBuf {
     output_directory.join("builds").join(build_id.to_string())
-}
-
-/// Durably copies `executable` into `output_directory` for good, replacing a damaged copy. Returns its ID and its new path.
-pub fn archive_build(executable: &Path, output_directory: &Path) -> Result<(BuildId, PathBuf), StorageError> {
-    let (build_id, contents) = read_build(executable)?;
-    crate::build_claim::pin_build(output_directory, build_id)?;
-    let path = get_build_path(output_directory, build_id);
-    write_build(&path, &contents).map(|()| (build_id, path))
 }
 
 pub(crate) fn read_build(executable: &Path) -> Result<(BuildId, Vec<u8>), StorageError> {

@@ -1,7 +1,7 @@
 //! `farm list`, `farm cancel` and `farm prune`.
 
-use super::connection::{ConnectionArguments, create_client};
 use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::farm_client::connection::{ConnectionArguments, create_client};
 use crate::run::MessageFormat;
 use relaysim_campaign::{CampaignId, CampaignProgress, RetentionPolicy};
 use relaysim_runner::format_count;

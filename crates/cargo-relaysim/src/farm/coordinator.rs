@@ -1,8 +1,8 @@
 //! `farm coordinator`.
 
-use super::connection::{TOKEN_VARIABLE, read_token};
 use super::service::prepare_service;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::farm_client::connection::{TOKEN_VARIABLE, read_token};
 use anyhow::{Context, anyhow, ensure};
 use relaysim_campaign::{LeasePolicy, Ledger, Store};
 use relaysim_farm::{

@@ -1,10 +1,11 @@
 //! `farm diagnose` and `farm upload`.
 
-use super::connection::{ConnectionArguments, create_client};
 use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::farm_client::connection::FIRST_CONTACT_TIMEOUT;
+use crate::farm_client::connection::{ConnectionArguments, create_client};
 use crate::recorded_run::BundleArguments;
-use crate::run::{AttachArguments, FIRST_CONTACT_TIMEOUT, attach_campaign};
+use crate::run::{AttachArguments, attach_campaign};
 use anyhow::anyhow;
 use relaysim_campaign::CampaignId;
 use std::io::Write;

@@ -1,6 +1,6 @@
 //! A worker's part of a diagnosis: it plans the trials, and replays the smallest failure for its page.
 
-use super::trials::FarmTrialExecutor;
+use crate::farm_client::trials::FarmTrialExecutor;
 use relaysim_campaign::{CampaignError, DiagnosisHandler, DiagnosisId, DiagnosisUpdate, format_error};
 use relaysim_debug::{
     CausalityOptions, DebugError, FailureCapture, Recommendation, ShrinkOptions, ShrinkResult, TraceSource,

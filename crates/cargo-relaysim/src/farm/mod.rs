@@ -1,14 +1,11 @@
 //! `farm`: the processes of a farm, and the commands that manage its campaigns.
 
 mod campaigns;
-pub mod connection;
 mod coordinator;
 mod copy_store;
 mod diagnosis;
 mod diagnosis_job;
-pub mod download;
 mod service;
-pub mod trials;
 mod up;
 mod worker;
 

@@ -1,9 +1,9 @@
 //! `farm up`: supervises one coordinator process and several worker processes.
 
-use super::connection::{CA_FILE_VARIABLE, TOKEN_VARIABLE};
 use super::coordinator::{self, LEDGER_URL_VARIABLE, LOCAL_WORK_TOKEN_VARIABLE, READY_PREFIX};
 use super::service::{SUPERVISED_VARIABLE, get_host_name, prepare_service};
 use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::farm_client::connection::{CA_FILE_VARIABLE, TOKEN_VARIABLE};
 use anyhow::{Context, anyhow};
 use relaysim_farm::{PLAIN_HTTP_VARIABLE, Token, Url};
 use std::io;

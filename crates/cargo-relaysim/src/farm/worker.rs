@@ -1,8 +1,8 @@
 //! `farm worker`.
 
-use super::connection::{ConnectionArguments, create_client};
 use super::service::{get_host_name, prepare_service, read_host_id, read_memory_bytes};
 use crate::exit::{CommandError, CommandResult, ExitStatus};
+use crate::farm_client::connection::{ConnectionArguments, create_client};
 use crate::run::{count_cores, parse_job_count};
 use anyhow::Context;
 use relaysim_campaign::{Worker, WorkerOptions};

@@ -51,7 +51,7 @@ pub struct Arguments {
     pub recorded_description: Option<relaysim_format::BuildDescription>,
     /// Compares the failures with that bundle's.
     #[arg(skip)]
-    pub cause_check: Option<crate::recheck::CauseCheck>,
+    pub cause_check: Option<super::CauseCheck>,
     /// The directory for the ledger, builds and bundles [default: .relaysim in the workspace root]
     #[arg(long, value_name = "DIRECTORY")]
     pub output_directory: Option<PathBuf>,

@@ -1,6 +1,7 @@
 //! `run`: builds the tests once, and runs a campaign for each.
 
 mod arguments;
+mod cause_check;
 mod coverage;
 mod diagnosis;
 mod full_trace;
@@ -14,12 +15,13 @@ mod running_seeds;
 mod selection;
 
 pub use arguments::{Arguments, MessageFormat, count_cores, parse_job_count, parse_parameters, parse_priority};
-pub use remote::{AttachArguments, FIRST_CONTACT_TIMEOUT, attach_campaign};
+pub use cause_check::CauseCheck;
+pub use remote::{AttachArguments, attach_campaign};
 
 use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult, ExitStatus};
-use crate::farm::connection::create_client;
-use crate::farm::download::{load_schedule, resolve_build_path};
+use crate::farm_client::connection::create_client;
+use crate::farm_client::download::{load_schedule, resolve_build_path};
 use crate::shutdown::{defer_suspension, listen_for_shutdown};
 use anyhow::anyhow;
 use coverage::CoverageFile;

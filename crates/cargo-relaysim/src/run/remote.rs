@@ -6,7 +6,7 @@ use super::results::CampaignResults;
 use super::running_seeds::{NoticeTimer, print_running_seeds};
 use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult};
-use crate::farm::connection::{ConnectionArguments, create_client};
+use crate::farm_client::connection::{ConnectionArguments, FIRST_CONTACT_TIMEOUT, create_client};
 use anyhow::{Context, ensure};
 use relaysim_campaign::{
     CampaignId, CampaignRequest, CampaignSpec, CampaignState, CampaignStatus, SubmissionResponse, VerdictAudit,
@@ -16,12 +16,8 @@ use relaysim_farm::FarmClient;
 use relaysim_farm::api::{format_bundle_path, locate_campaign_files};
 use relaysim_format::{BuildId, Bundle, FailureKind};
 use std::path::Path;
-use std::time::Duration;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-
-/// Outlasts a failover of the ledger. Once the farm has answered, a command retries without limit.
-pub const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct AttachArguments {

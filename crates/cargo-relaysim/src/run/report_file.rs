@@ -1,6 +1,6 @@
 //! The files of `--report`.
 
-use crate::farm::download::load_bundle_from_farm;
+use crate::farm_client::download::load_bundle_from_farm;
 use anyhow::{Context, bail};
 use relaysim_report::{
     Baseline, BaselineCampaign, CampaignReport, SkippedItems, render_junit_report, render_report_page,

@@ -4,7 +4,7 @@ use super::arguments::{MessageFormat, OutputArguments};
 use super::json::JsonLine;
 use super::running_seeds::print_running_seeds;
 use crate::diagnostic::print_diagnostic;
-use crate::farm::download::load_bundle;
+use crate::farm_client::download::load_bundle;
 use anyhow::Context;
 use indicatif::{ProgressBar, ProgressStyle};
 use relaysim_campaign::store::format_pass_key;

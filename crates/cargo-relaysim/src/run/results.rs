@@ -15,7 +15,7 @@ pub struct CampaignResults {
     reports: Vec<CampaignReport>,
     pub skipped: relaysim_report::SkippedItems,
     pub coverage_file: Option<CoverageFile>,
-    pub cause_check: Option<crate::recheck::CauseCheck>,
+    pub cause_check: Option<super::CauseCheck>,
     pub farm_urls: Vec<relaysim_farm::Url>,
     exit_statuses: Vec<ExitStatus>,
     /// The `path:line` of each fault of `--schedule`.

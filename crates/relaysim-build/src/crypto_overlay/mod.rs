@@ -16,7 +16,7 @@ use cargo_metadata::{Metadata, Package};
 
 use crate::error::{BuildError, IoContext};
 use crate::filesystem;
-use crate::workspace::get_directory;
+use crate::package::get_directory;
 
 const STAND_IN_BRIDGE: &str = "bridge.rs";
 const RUSTLS_BRIDGE: &str = "rustls_bridge.rs";

@@ -9,10 +9,11 @@ use cargo_metadata::{Dependency, Package, Target};
 use super::ProgramPlanner;
 use crate::filesystem::read_or_empty;
 use crate::generated_package::GeneratedPackage;
-use crate::manifest::MANIFEST_FILE;
-use crate::reference_tree::iterate_nodes;
-use crate::resolve::{LOCK_FILE, parse_lock};
-use crate::workspace::{get_directory, read_workspace};
+use crate::manifest::{LOCK_FILE, MANIFEST_FILE};
+use crate::package::get_directory;
+use crate::package::iterate_nodes;
+use crate::resolve::parse_lock;
+use crate::workspace::read_workspace;
 use crate::{BuildError, BuildOptions};
 
 /// Follows the original's name in that of its replacement. Two path packages cannot have one name and version.

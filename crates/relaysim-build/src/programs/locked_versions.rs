@@ -8,8 +8,9 @@ use cargo_metadata::{DependencyKind, Metadata, Package};
 
 use super::Program;
 use crate::generated_package::find_original_directory;
-use crate::reference_tree::iterate_nodes;
-use crate::resolve::{LOCK_FILE, LockedPackage, parse_lock};
+use crate::manifest::LOCK_FILE;
+use crate::package::iterate_nodes;
+use crate::resolve::{LockedPackage, parse_lock};
 
 /// `graph` is the resolution of the mirror with `programs`.
 pub(crate) fn report_version_differences(programs: &[Program], graph: &Metadata) {

@@ -24,9 +24,9 @@ use crate::filesystem::{
 use crate::global_allocator;
 use crate::manifest::{MANIFEST_FILE, get_or_insert_table};
 use crate::mirror::Mirror;
+use crate::package::{get_directory, list_source_files};
 use crate::profile::PROFILE_NAME;
 use crate::settings::read_settings;
-use crate::workspace::{get_directory, list_source_files};
 
 /// An entry of `programs`. Its packages are those of the mirror.
 pub(crate) struct Program {

@@ -71,7 +71,8 @@ impl Executor {
     #[inline(never)]
     pub(super) fn select_block_log(&mut self, task: TaskKey) {
         let next_indices = self.run_queue.list_entries().map(|entry| entry.get_task().index());
-        self.prefetcher.block_logs.start_poll(&self.slots, task.index(), next_indices);
+        let get_future_addresses = |index: usize| self.slots[index].get_future_addresses();
+        self.prefetcher.block_logs.start_poll(get_future_addresses, task.index(), next_indices);
     }
 
     /// Also prefetches the middle of a future that is too small to contain a buffer.

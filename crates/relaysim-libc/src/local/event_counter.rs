@@ -1,7 +1,7 @@
 //! The file of `eventfd`.
 
+use super::combine_events;
 use super::{LocalFile, Message, Waiters, gather_bytes};
-use crate::descriptor::combine_events;
 use crate::errors::create_error;
 use libc::{EAGAIN, EINVAL, EPOLLIN, EPOLLOUT, c_int};
 use relaysim_core::net::ReceiveMode;

@@ -1,7 +1,7 @@
 //! The file of `inotify_init`. The guard's file systems resolve the paths, and report the operations on watched inodes.
 
+use super::combine_events;
 use super::{LocalFile, Message, Waiters, get_tables, open_file, with_local_file};
-use crate::descriptor::combine_events;
 use crate::errors::{create_error, get_errno};
 use libc::*;
 use relaysim_core::net::ReceiveMode;

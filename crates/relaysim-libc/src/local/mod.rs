@@ -16,14 +16,13 @@ pub(crate) use netlink::NetlinkSocket;
 pub(crate) use pipe::PipeEnd;
 pub(crate) use unix::UnixSocket;
 
-use crate::descriptor::{Target, with_target};
-use crate::errors::create_error;
-use libc::{EINVAL, ENOTSOCK, EOPNOTSUPP, O_NONBLOCK, c_int};
-use relaysim_core::net::{DescriptorSettings, LOCAL_DESCRIPTORS, ReceiveMode, allocate_local_descriptor};
+use crate::errors::{convert_result, create_error};
+use libc::{EBADF, EINVAL, ENOTSOCK, EOPNOTSUPP, O_NONBLOCK, c_int};
+use relaysim_core::net::{DescriptorSettings, LOCAL_DESCRIPTORS, ReceiveMode, Socket, allocate_local_descriptor};
 use relaysim_core::process::get_kernel_state;
 use std::any::Any;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{IoSlice, Result};
 use std::net::Shutdown;
 use std::ops::Range;
@@ -157,9 +156,9 @@ pub(crate) struct ProcessTables {
     descriptors: RefCell<BTreeMap<c_int, Rc<OpenFile>>>,
     unix_names: unix::NameTable,
     inotify_instances: RefCell<Vec<std::rc::Weak<inotify::Inotify>>>,
-    pub(crate) signal_actions: crate::signals::ActionTable,
-    pub(crate) chained_handlers: crate::signals::ChainedHandlers,
-    pub(crate) handled_signals: crate::signals::HandledSignals,
+    pub(crate) signal_actions: ActionTable,
+    pub(crate) chained_handlers: ChainedHandlers,
+    pub(crate) handled_signals: HandledSignals,
 }
 
 pub(crate) fn get_tables() -> Rc<ProcessTables> {
@@ -191,14 +190,17 @@ pub(crate) fn find_file(descriptor: c_int) -> Option<Rc<OpenFile>> {
     find_tables(descriptor)?.descriptors.borrow().get(&descriptor).cloned()
 }
 
-/// As `with_target`, for a call that fails with `EINVAL` unless `descriptor` names a `File`.
+/// Calls `operation` with the `File` that `descriptor` names, and converts the result to libc's convention.
+/// A descriptor of another type gives `EINVAL`.
 pub(crate) fn with_local_file<File: LocalFile>(
     descriptor: c_int,
-    operation: impl FnOnce(&Target, &File) -> Result<c_int>,
+    operation: impl FnOnce(&Rc<OpenFile>, &File) -> Result<c_int>,
 ) -> c_int {
-    with_target(descriptor, |target| {
-        let Target::Local(local) = target else { return create_error(EINVAL) };
-        (&*local.file as &dyn Any).downcast_ref().map_or_else(|| create_error(EINVAL), |file| operation(target, file))
+    convert_result(match find_file(descriptor) {
+        Some(local) => (&*local.file as &dyn Any)
+            .downcast_ref()
+            .map_or_else(|| create_error(EINVAL), |file| operation(&local, file)),
+        None => create_error(Socket::find(descriptor).map_or(EBADF, |_| EINVAL)),
     })
 }
 
@@ -213,3 +215,17 @@ fn gather_bytes(buffers: &[IoSlice<'_>], max_length: usize) -> Vec<u8> {
         bytes
     })
 }
+
+/// Returns the union of the flags whose condition is true.
+pub(crate) fn combine_events<const COUNT: usize>(conditions: [(c_int, bool); COUNT]) -> c_int {
+    conditions.into_iter().filter(|&(_, is_set)| is_set).fold(0, |events, (flag, _)| events | flag)
+}
+
+/// The action of each signal for which the process has a listening task.
+type ActionTable = RefCell<BTreeMap<c_int, libc::sigaction>>;
+
+/// The signals whose action a thread has run itself, so that the listening task must not.
+type HandledSignals = RefCell<BTreeSet<c_int>>;
+
+/// For each signal that tokio listens for, the handler that was installed before its own.
+type ChainedHandlers = RefCell<BTreeMap<c_int, libc::sighandler_t>>;

@@ -1,8 +1,8 @@
 //! A `NETLINK_ROUTE` socket, which reads the host's interfaces, addresses and routes, and reports address changes.
 
+use super::combine_events;
 use super::route_messages::{HEADER_LENGTH, Reply, answer_request, describe_address};
 use super::{LocalFile, Message, Waiters, gather_bytes};
-use crate::descriptor::combine_events;
 use crate::errors::create_error;
 use libc::*;
 use relaysim_core::net::ReceiveMode;

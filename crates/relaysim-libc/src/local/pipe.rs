@@ -1,7 +1,7 @@
 //! A pipe, which is one direction of a stream socket.
 
+use super::combine_events;
 use super::{LocalFile, Message, UnixSocket, Waiters};
-use crate::descriptor::combine_events;
 use crate::errors::create_error;
 use libc::{EBADF, EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, SOCK_STREAM, c_int};
 use relaysim_core::net::ReceiveMode;

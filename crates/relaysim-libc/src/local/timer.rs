@@ -1,7 +1,7 @@
 //! The file of `timerfd_create`.
 
+use super::combine_events;
 use super::{LocalFile, Message, Waiters, open_file, with_local_file};
-use crate::descriptor::combine_events;
 use crate::errors::{convert_result, create_error, deny_call};
 use libc::*;
 use relaysim_core::net::ReceiveMode;

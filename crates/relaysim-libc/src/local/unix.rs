@@ -1,8 +1,8 @@
 //! Unix sockets. Data reaches the peer at once, and no fault affects it.
 
 use super::charges::Charges;
+use super::combine_events;
 use super::{BUFFER_SIZE, LocalFile, Message, Waiters, gather_bytes, get_tables};
-use crate::descriptor::combine_events;
 use crate::errors::create_error;
 use libc::*;
 use relaysim_core::net::ReceiveMode;

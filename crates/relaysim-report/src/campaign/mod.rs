@@ -1,8 +1,11 @@
 //! The report of a campaign. Its serialization is the JSON format.
 
+mod baseline;
 mod comparison;
+mod diagnoses;
 mod faults;
 mod junit;
+mod known_failures;
 mod not_run;
 mod selection;
 mod shards;
@@ -10,19 +13,19 @@ mod summary;
 mod text;
 mod values;
 
+use crate::{format_number, format_rate, format_seed_count};
+pub use baseline::{Baseline, BaselineCampaign};
 pub use faults::FaultReport;
 pub use junit::render_junit_report;
+pub use known_failures::{KnownFailure, KnownFailures};
 pub use not_run::NotRunSeed;
 pub use selection::{SkippedItems, format_test_name};
 pub use shards::ShardReport;
 pub use summary::CampaignSummary;
-pub use text::format_seed_count;
 pub use values::{SeedValue, ValueBaseline, ValueReport, ValueStatistics};
-pub(crate) use values::{format_number, format_rate};
 
-use crate::{
-    CampaignContext, CampaignRecord, CauseKey, CauseTrend, KnownFailure, SeedVariation, TestHistory, TrackedCause,
-};
+use crate::campaign_reference::describe_comparability;
+use crate::{CampaignContext, CampaignRecord, CauseKey, CauseTrend, SeedVariation, TestHistory, TrackedCause};
 use relaysim_format::{BuildId, Distribution};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -142,10 +145,6 @@ impl CampaignReport {
             self.context.to_reference(self.build_id).configuration_digest == campaign.configuration_digest;
         format!("{campaign}{}", describe_comparability(is_comparable))
     }
-}
-
-pub(crate) fn describe_comparability(is_comparable: bool) -> &'static str {
-    if is_comparable { "" } else { " (other parameters, schedule or shards)" }
 }
 
 /// The failures with one cause.

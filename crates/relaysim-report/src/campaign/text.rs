@@ -1,21 +1,11 @@
 //! The terminal format of a campaign report.
 
-use super::{CampaignReport, FailureGroup, SeedValue, ValueReport, format_number, format_rate};
+use super::{CampaignReport, FailureGroup, SeedValue, ValueReport, format_number, format_rate, format_seed_count};
 use crate::TrackedCause;
 use relaysim_runner::{escape_control_characters, format_count, format_replay_command, format_virtual_time};
 use std::fmt::{self, Display, Formatter};
 
 const MAX_LIST_LENGTH: usize = 20;
-
-/// Formats `count` with thousands separators and the noun "seed".
-pub fn format_seed_count(count: impl Into<u128>) -> String {
-    let count = count.into();
-    match u64::try_from(count) {
-        Ok(1) => "1 seed".to_owned(),
-        Ok(count) => format!("{} seeds", format_count(count)),
-        Err(_) => format!("{count} seeds"),
-    }
-}
 
 /// Formats each seed with its value and `unit`.
 fn format_seed_values(seeds: &[SeedValue], unit: &str) -> String {

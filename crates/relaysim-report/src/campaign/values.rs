@@ -1,6 +1,6 @@
 //! The values of `record_value`, and the seeds that stand out.
 
-use crate::CampaignReference;
+use crate::{CampaignReference, format_number, format_rate};
 use relaysim_format::Distribution;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -157,19 +157,4 @@ impl ValueReport {
         let reason = self.incomparable_reason.as_ref().map(|reason| format!("not compared: {reason}"));
         reason.or(is_unchanged.then(|| "no change beyond chance".into()))
     }
-}
-
-/// Formats `value` with its whole integer part, and at least three significant digits.
-pub(crate) fn format_number(value: f64) -> String {
-    match value.abs() {
-        0.0 => "0".to_owned(),
-        1e-6..100.0 => format!("{value:.2e}").parse().unwrap_or(value).to_string(),
-        100.0..1e15 => format!("{value:.0}"),
-        _ => format!("{value:.2e}"),
-    }
-}
-
-/// Formats `fraction` as a percentage.
-pub(crate) fn format_rate(fraction: f64) -> String {
-    format_number(100.0 * fraction) + "%"
 }

@@ -4,7 +4,7 @@ mod recheck;
 
 pub use recheck::{Recheck, RecheckResult};
 
-use crate::{CampaignReference, CampaignReport, CauseKey};
+use crate::{CampaignReference, CauseKey};
 use relaysim_format::{BuildId, FaultSchedule, format_schedule};
 use relaysim_runner::{format_replay_command, format_virtual_time};
 use serde::{Deserialize, Serialize};
@@ -189,7 +189,7 @@ impl Diagnosis {
     }
 
     /// `format_url` maps an absolute path to a coordinator's URL.
-    fn create_report(&self, format_url: impl Fn(&str) -> String) -> Option<DiagnosisReport> {
+    pub(crate) fn create_report(&self, format_url: impl Fn(&str) -> String) -> Option<DiagnosisReport> {
         let findings = self.findings.as_ref().filter(|_| self.state == DiagnosisState::Complete)?;
         Some(DiagnosisReport {
             bundle: format_url(&format!("/bundles/{}", findings.bundle_key)),
@@ -245,29 +245,6 @@ impl DiagnosisReport {
         let campaign = self.campaign.as_ref().map(|campaign| format!(" in {campaign}")).unwrap_or_default();
         let rate = self.failure_rate.map(|rate| format!(", which fail {rate} new seeds")).unwrap_or_default();
         format!("{} of {} faults remain{campaign}{rate}", self.fault_count, self.original_fault_count)
-    }
-}
-
-impl CampaignReport {
-    /// Links each cause to the one of its test's `diagnoses` that is from this campaign, or else the last before it.
-    /// `format_url` maps an absolute path to a coordinator's URL.
-    pub fn apply_diagnoses(&mut self, diagnoses: &[Diagnosis], format_url: impl Fn(&str) -> String) {
-        let (own_id, build_id) = (self.context.campaign_id, self.build_id);
-        let create_link = |cause: &CauseKey| {
-            let diagnosis = diagnoses.iter().filter(|diagnosis| diagnosis.has_cause(cause, build_id));
-            let diagnosis = diagnosis.max_by_key(|diagnosis| {
-                let campaign_id = diagnosis.get_campaign_id();
-                (campaign_id == own_id, diagnosis.state != DiagnosisState::Failed, campaign_id < own_id, diagnosis.id)
-            });
-            diagnosis.map_or_else(DiagnosisLink::default, |diagnosis| DiagnosisLink {
-                state: Some(diagnosis.state),
-                page: Some(format_url(&diagnosis.format_page_path())),
-                report: diagnosis.create_report(&format_url),
-                id: diagnosis.id,
-            })
-        };
-        self.failure_groups.iter_mut().for_each(|group| group.diagnosis = create_link(&group.cause));
-        self.absent_causes.iter_mut().for_each(|absent| absent.diagnosis = create_link(&absent.cause));
     }
 }
 

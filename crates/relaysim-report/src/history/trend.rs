@@ -1,7 +1,7 @@
 //! The status of one cause from campaign to campaign.
 
 use super::{CampaignRecord, CampaignReference};
-use crate::campaign::describe_comparability;
+use crate::campaign_reference::describe_comparability;
 use crate::{Recheck, RecheckResult, format_rate, format_seed_count};
 use serde::{Deserialize, Serialize};
 use std::fmt::{self, Display, Formatter};

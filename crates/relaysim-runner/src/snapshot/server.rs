@@ -3,33 +3,17 @@
 //! On each connection the server sends the catalog and its shared files. The client can then send the index of a
 //! snapshot, and receives the process ID and the socket of a fork, which lives until the connection closes.
 
-use super::connection::{receive_descriptor, send_descriptor};
 use super::heap_store::HeapStore;
-use super::process::{REPLY_TIMEOUT, ResumedRun, read_integer};
 use super::set::SnapshotSet;
-use relaysim_format::{BuildId, Bundle, RequiredOutput, RunRequest, SnapshotCatalog, decode_json, encode_json};
+use crate::resumed_run::{ResumedRun, read_integer};
+use crate::snapshot_socket::{get_socket_directory, get_socket_path, send_descriptor};
+use relaysim_format::{Bundle, encode_json};
 use std::fs::{self, DirBuilder, File, Permissions};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
-
-/// It is independent of `TMPDIR`, which can differ between terminals and exceed the length of a socket's path.
-fn get_socket_directory() -> PathBuf {
-    format!("/tmp/relaysim-open-{}", rustix::process::geteuid().as_raw()).into()
-}
-
-/// Every copy of a bundle has the same path. Fails unless `directory` is private.
-fn get_socket_path(directory: &Path, bundle: &Bundle) -> io::Result<PathBuf> {
-    let metadata = fs::symlink_metadata(directory)?;
-    if !metadata.is_dir() || metadata.uid() != rustix::process::geteuid().as_raw() || metadata.mode() & 0o077 != 0 {
-        let message = format!("{} must be a directory of this user with mode 700", directory.display());
-        return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
-    }
-    let key = encode_json(&(env!("CARGO_PKG_VERSION"), bundle.build_id, &bundle.spec, bundle.summary.trace_hash))?;
-    Ok(directory.join(format!("{:.32}", BuildId::compute(&key))))
-}
 
 /// The listening socket for one bundle. Dropping it removes the socket and kills the snapshots.
 pub struct SnapshotServer {
@@ -107,43 +91,5 @@ impl Service {
         connection.write_all(&process_id.to_le_bytes())?;
         send_descriptor(connection, socket)?;
         io::copy(&mut connection, &mut io::sink()).map(drop)
-    }
-}
-
-/// The snapshots that a [`SnapshotServer`] in another process has of a bundle.
-#[derive(Debug)]
-pub struct SnapshotClient {
-    path: PathBuf,
-}
-
-impl SnapshotClient {
-    /// Returns `None` unless a server has created its socket.
-    pub fn find_server(bundle: &Bundle) -> Option<Self> {
-        get_socket_path(&get_socket_directory(), bundle).ok().filter(|path| path.exists()).map(|path| Self { path })
-    }
-
-    fn open_connection(&self) -> io::Result<(UnixStream, SnapshotCatalog, Vec<File>)> {
-        let mut connection = UnixStream::connect(&self.path)?;
-        connection.set_read_timeout(Some(REPLY_TIMEOUT))?;
-        let mut greeting = vec![0; read_integer(&connection)? as usize];
-        connection.read_exact(&mut greeting)?;
-        let (catalog, file_count): (_, usize) = decode_json(&greeting)?;
-        let files =
-            (0..file_count).map(|_| receive_descriptor(&connection).map(File::from)).collect::<io::Result<_>>()?;
-        Ok((connection, catalog, files))
-    }
-
-    /// Returns the server's `shared_files`, whose offsets all clients share.
-    pub fn receive_shared_files(&self) -> Option<Vec<File>> {
-        self.open_connection().ok().map(|(.., files)| files)
-    }
-
-    /// Forks the latest snapshot that can serve `request`, if there is one.
-    pub fn resume_run(&self, request: &RunRequest, output: &RequiredOutput) -> Option<ResumedRun> {
-        let (mut connection, catalog, _) = self.open_connection().ok()?;
-        connection.write_all(&(catalog.find_snapshot(request, output)? as u32).to_le_bytes()).ok()?;
-        let process_id = read_integer(&connection).ok()? as i32;
-        let socket = receive_descriptor(&connection).ok()?.into();
-        Some(ResumedRun { socket, process_id, _owner: Box::new(connection) })
     }
 }

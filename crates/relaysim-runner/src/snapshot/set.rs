@@ -1,16 +1,14 @@
 //! Takes the snapshots of one run, and keeps them within a memory limit.
 
 use super::heap_store::HeapStore;
-use super::process::ResumedRun;
-use crate::executable::Ending;
+use crate::execution::Ending;
+use crate::resumed_run::ResumedRun;
 use crate::{AttemptError, Cancellation, Executable, Execution};
 use relaysim_format::protocol::Frame;
 use relaysim_format::{CatalogEntry, RunRequest, RunSummary, SnapshotCatalog, SnapshotState};
 use std::io;
 use std::time::Instant;
 
-/// 1 GiB.
-pub const DEFAULT_SNAPSHOT_MEMORY_BYTES: u64 = 1 << 30;
 /// The number of intervals between the snapshots of a run, if memory allows.
 const MAX_INTERVAL_COUNT: u64 = 64;
 

@@ -10,10 +10,10 @@ use crate::BuildError;
 use crate::facade::has_facade;
 use crate::filesystem::{hash_to_file_name, link_missing_entries, write_if_changed};
 use crate::generated_package::{COPY_VERSION_SUFFIX, GeneratedPackage, ORIGINAL_KEY};
+use crate::package::get_directory;
+use crate::package::iterate_nodes;
 use crate::programs::has_library;
 use crate::programs::locked_versions::list_linked_packages;
-use crate::reference_tree::iterate_nodes;
-use crate::workspace::get_directory;
 
 /// What replaces a package of a release.
 #[derive(Clone)]

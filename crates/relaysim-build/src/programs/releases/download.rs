@@ -7,10 +7,10 @@ use toml::toml;
 use walkdir::WalkDir;
 
 use crate::BuildError;
-use crate::cargo::{Cargo, create_cargo_command};
+use crate::cargo::Cargo;
+use crate::cargo_command::create_cargo_command;
 use crate::filesystem::{read_or_empty, write_if_changed};
-use crate::manifest::{MANIFEST_FILE, read_manifest};
-use crate::resolve::LOCK_FILE;
+use crate::manifest::{LOCK_FILE, MANIFEST_FILE, read_manifest};
 use crate::settings::Release;
 
 /// Returns the directory of `package_name` in cargo's home, or `None` if cargo has put it elsewhere.
@@ -31,7 +31,7 @@ pub(super) fn download_release(
                 .find(|path| path.ends_with(format!("{package_name}-{version}")) && path.join(".cargo-ok").exists())
         };
         if find_directory().is_none() {
-            let mut command = crate::cargo::create_bare_command(cargo.options, "info");
+            let mut command = crate::cargo_command::create_bare_command(cargo.options, "info");
             command.args(["--quiet", "--registry", release.registry.as_deref().unwrap_or("crates-io")]);
             cargo.run_command(command.arg(format!("{package_name}@{version}")))?;
         }

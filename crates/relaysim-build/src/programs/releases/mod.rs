@@ -14,11 +14,12 @@ use cargo_metadata::{Metadata, MetadataCommand, Package, PackageId};
 
 use super::locked_versions::read_own_lock;
 use crate::BuildError;
-use crate::cargo::{Cargo, create_cargo_command};
+use crate::cargo::Cargo;
+use crate::cargo_command::create_cargo_command;
 use crate::filesystem::hash_to_file_name;
 use crate::manifest::MANIFEST_FILE;
+use crate::package::get_directory;
 use crate::settings::{Release, read_settings};
-use crate::workspace::get_directory;
 
 /// An entry of `releases`, whose packages have been generated.
 pub(crate) struct GeneratedRelease {

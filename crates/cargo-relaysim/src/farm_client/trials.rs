@@ -1,9 +1,9 @@
 //! Runs the trials of an analysis on a farm's workers.
 
+use super::connection::FIRST_CONTACT_TIMEOUT;
 use super::connection::create_client;
 use crate::diagnostic::print_diagnostic;
 use crate::exit::{CommandError, CommandResult};
-use crate::run::FIRST_CONTACT_TIMEOUT;
 use relaysim_campaign::{CampaignError, CampaignSpec, TrialRequest, format_error};
 use relaysim_debug::{BundleLoader, DebugError, ResultHandler, TrialExecutor, TrialList, TrialResult, TrialTarget};
 use relaysim_farm::{FarmClient, TrialResults, Url};

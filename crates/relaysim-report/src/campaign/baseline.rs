@@ -1,6 +1,6 @@
 //! The history that a JSON report contains.
 
-use super::{CampaignContext, CampaignRecord, CauseTrend, TestHistory, TrackedCause};
+use crate::{CampaignContext, CampaignRecord, CauseTrend, TestHistory, TrackedCause};
 use crate::{CampaignReport, CauseKey, SeedVariation};
 use relaysim_format::{BuildId, Distribution};
 use serde::{Deserialize, Serialize};

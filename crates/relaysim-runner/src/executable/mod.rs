@@ -1,23 +1,22 @@
 //! The runner's end of the run protocol.
 
+mod prefix_cache;
+
 use crate::backtrace::LocationCache;
 use crate::child::{Cancellation, ChildGroup, SupervisedChild, spawn_with_retry};
+use crate::execution::{Ending, Execution, READ_BUFFER_BYTES, read_buffered_frames};
 use crate::fork_server::{ForkServer, ForkServerPool};
 use crate::launcher::Launcher;
-use crate::log_tail::LogTail;
 use crate::program_directory::ProgramDirectory;
 use crate::run_timeout::{RunTimeout, describe_timed_out_run, is_interrupted};
-use crate::snapshot::{PrefixCache, ResumedRun, SnapshotClient};
-use crate::{describe_divergence, escape_control_characters};
-use relaysim_format::protocol::{self, Frame, LogLine};
-use relaysim_format::{
-    FaultSchedule, RequiredOutput, RunRequest, RunResult, RunSpec, RunSummary, ShardAssignment, ShardProfile,
-    SnapshotState, TimedOutRun,
-};
+use crate::{AttemptError, ResumedRun, SnapshotClient};
+use prefix_cache::PrefixCache;
+use relaysim_format::protocol::{self, Frame};
+use relaysim_format::{FaultSchedule, RequiredOutput, RunRequest, RunResult, RunSpec, RunSummary};
 use std::ffi::OsString;
 use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -25,7 +24,6 @@ use std::time::{Duration, Instant};
 /// The guard resumes an access after `SIGSEGV`, so valgrind must keep every register and the instruction pointer current.
 const VALGRIND_OPTIONS: &str =
     "--px-default=allregs-at-mem-access --px-file-backed=allregs-at-mem-access --vex-guest-chase=no";
-const READ_BUFFER_BYTES: usize = 64 << 10;
 /// For a run that usually writes only a short summary, because the buffer is cleared first.
 const SHORT_READ_BUFFER_BYTES: usize = 4 << 10;
 
@@ -46,144 +44,6 @@ impl FromStr for RunnerCommand {
         let (program, arguments) = words.split_first().ok_or("the command is empty")?;
         Ok(Self { program: program.clone(), arguments: arguments.to_vec() })
     }
-}
-
-/// A completed execution.
-#[derive(Clone, Debug)]
-pub struct Execution {
-    /// The deterministic outcome.
-    pub summary: RunSummary,
-    /// The last 128 KiB of output.
-    pub log_tail: Vec<LogLine>,
-    /// The guard's kernel layers that were unavailable. Without them, an escape that bypasses libc goes undetected.
-    pub missing_layers: Vec<String>,
-    /// The time from the start of the process, or of its probe, to its exit.
-    pub wall_time: Duration,
-    /// What a probe has added to the spec of the request.
-    pub shard_assignment: Option<ShardAssignment>,
-    /// With several shards: where the time went.
-    pub shard_profile: Option<Box<ShardProfile>>,
-}
-
-/// What the last frame of a process reports.
-pub(crate) enum Ending {
-    Summary(Box<Execution>),
-    Snapshot(SnapshotState),
-}
-
-impl Ending {
-    fn into_execution(self) -> io::Result<Execution> {
-        match self {
-            Self::Summary(execution) => Ok(*execution),
-            Self::Snapshot(_) => Err(io::Error::other("unexpected Snapshot frame")),
-        }
-    }
-}
-
-/// Explains a mismatch in which one execution lacked the guard's kernel layers, as every user-mode emulator does.
-pub const EMULATOR_HINT: &str = "probable cause: one execution ran under an emulator, whose arithmetic can differ from \
-    the hardware's, as QEMU's does in the sign of a NaN; replay it natively";
-
-impl Execution {
-    /// Creates an execution that has nothing but `summary`.
-    pub fn new(summary: RunSummary) -> Self {
-        let (log_tail, missing_layers, wall_time, shard_assignment, shard_profile) = Default::default();
-        Self { summary, log_tail, missing_layers, wall_time, shard_assignment, shard_profile }
-    }
-
-    /// As [`describe_divergence`], with the probable cause if this execution was emulated.
-    pub fn describe_divergence(&self, expected: &RunSummary) -> Option<String> {
-        let divergence = describe_divergence(expected, &self.summary)?;
-        Some(if self.missing_layers.is_empty() { divergence } else { format!("{divergence}\n{EMULATOR_HINT}") })
-    }
-
-    /// Returns an error if a missing guard layer explains why this execution differs from `expected`.
-    pub fn check_required_layer(&self, expected: &RunSummary) -> Result<(), AttemptError> {
-        // An emulator without a vDSO does not list that layer, but it lists the others.
-        if let Some(layer) = expected.get_failure().and_then(|failure| failure.required_layer.clone())
-            && !self.missing_layers.is_empty()
-            && describe_divergence(expected, &self.summary).is_some()
-        {
-            return Err(AttemptError::MissingLayer(layer));
-        }
-        Ok(())
-    }
-}
-
-/// An attempt that produced no usable summary. It is no verdict on the seed.
-#[derive(Debug, thiserror::Error)]
-pub enum AttemptError {
-    /// The [`Cancellation`] was set.
-    #[error("the execution was cancelled")]
-    Cancelled,
-    /// The execution exceeded its [`RunTimeout`].
-    #[error("the run exceeded its timeout of {:?} of CPU time", Duration::from_millis(.0.run_timeout_ms))]
-    RunTimeout(TimedOutRun),
-    /// Another process sent the signal with which the runner enforces a [`RunTimeout`].
-    #[error("{}", protocol::INTERRUPTION_MESSAGE)]
-    Interrupted,
-    /// The process could not be started.
-    #[error("cannot execute {program}: {error}")]
-    Spawn {
-        /// The build or the runner command.
-        program: PathBuf,
-        /// The cause.
-        error: io::Error,
-    },
-    /// The run failed, and the build's line tables could not be read.
-    #[error("cannot read {path} to locate the run's failure: {error}")]
-    UnreadableBuild {
-        /// The build.
-        path: PathBuf,
-        /// The cause.
-        error: io::Error,
-    },
-    /// The build is for another architecture or operating system.
-    #[error(
-        "the build is for {architecture} Linux, and qemu-{architecture} is not installed. On Linux, install the package \
-         qemu-user. On another system, run relaysim in a Linux container or virtual machine, or start the build in one \
-         with --runner"
-    )]
-    MissingEmulator {
-        /// The build's architecture.
-        architecture: &'static str,
-    },
-    /// The run lacked the guard layer that detected the recorded failure.
-    #[error(
-        "the recorded failure cannot recur here: only the guard's {} layer detects it, and this emulator or kernel \
-         lacks that layer; replay it natively on Linux",
-        escape_control_characters(.0)
-    )]
-    MissingLayer(String),
-    /// The machine refuses these layers of the guard, and no runner command explains that.
-    #[error("this machine refuses layers of the guard, so an escape could pass: {}; `--runner env` accepts that", .0.join(", "))]
-    RefusedLayers(Vec<String>),
-    /// The request has a branch, and the build is older than that feature.
-    #[error(
-        "the build's version of relaysim has no branches; upgrade the relaysim crate, and record the failure again with `cargo relaysim recheck`"
-    )]
-    UnsupportedBranch,
-    /// The run cannot pause, for the given reason.
-    #[error("{0}")]
-    UnsupportedSnapshot(&'static str),
-    /// A snapshot or its fork ended early, or its output is invalid.
-    #[error("the process of a snapshot failed, as it does when `relaysim open` exits or memory runs out: {0}")]
-    Snapshot(io::Error),
-    /// The process ended early, for example by `SIGKILL`.
-    #[error("the process ended without a result ({status}){}", format_stderr(.stderr))]
-    NoSummary {
-        /// How it ended.
-        status: ExitStatus,
-        /// The end of its standard error.
-        stderr: String,
-    },
-    /// The output is invalid, or a pipe failed.
-    #[error("cannot read the output of the run: {0}")]
-    Protocol(io::Error),
-}
-
-fn format_stderr(stderr: &str) -> String {
-    if stderr.is_empty() { String::new() } else { format!(": {}", escape_control_characters(stderr)) }
 }
 
 /// A build on this machine, and the way to start it.
@@ -528,37 +388,4 @@ pub fn remove_secret_variables(command: &mut Command) {
             command.env_remove(&name);
         }
     }
-}
-
-/// Reads the `output` of a run that another program, such as a debugger, supervises.
-pub fn read_summary(output: impl io::Read, mut on_frame: impl FnMut(&Frame<'_>)) -> io::Result<RunSummary> {
-    Ok(read_frames(output, &mut on_frame)?.into_execution()?.summary)
-}
-
-pub(crate) fn read_frames(output: impl io::Read, on_frame: &mut dyn FnMut(&Frame<'_>)) -> io::Result<Ending> {
-    read_buffered_frames(BufReader::with_capacity(READ_BUFFER_BYTES, output), on_frame)
-}
-
-fn read_buffered_frames(mut reader: impl io::BufRead, on_frame: &mut dyn FnMut(&Frame<'_>)) -> io::Result<Ending> {
-    protocol::read_preamble(&mut reader)?;
-    let (mut buffer, mut log_tail, mut missing_layers) = (Vec::new(), LogTail::default(), Vec::new());
-    let (mut shard_assignment, mut shard_profile) = (None, None);
-    let summary = loop {
-        let frame = match Frame::read_from(&mut reader, &mut buffer)? {
-            Frame::Summary(summary) => break *summary,
-            Frame::Snapshot(state) => return Ok(Ending::Snapshot(state)),
-            frame => frame,
-        };
-        on_frame(&frame);
-        match frame {
-            Frame::Log(line) => log_tail.push(line),
-            Frame::MissingLayers(names) => missing_layers = names,
-            Frame::ShardAssignment(assignment) => shard_assignment = Some(assignment),
-            Frame::ShardProfile(profile) => shard_profile = Some(Box::new(profile)),
-            _ => {}
-        }
-    };
-    let log_tail = log_tail.into_lines();
-    let execution = Execution { log_tail, missing_layers, shard_assignment, shard_profile, ..Execution::new(summary) };
-    Ok(Ending::Summary(Box::new(execution)))
 }

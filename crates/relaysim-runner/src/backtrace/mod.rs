@@ -1,12 +1,17 @@
 //! Resolves code addresses to source locations with the build's DWARF line tables.
 
-use crate::site_digest::{compute_site_digest, find_common_frames};
+mod site_digest;
+mod source_frame;
+
+pub use source_frame::SourceFrame;
+
 use crate::source_origin::{SourceOrigin, classify_source, read_source_roots};
 use crate::task_digest::compute_task_digest;
 use addr2line::Context;
 use addr2line::gimli::{DwarfSections, EndianSlice, LittleEndian, SectionId};
 use object::{Object, ObjectSection, ReadCache};
 use relaysim_format::{Failure, FailureKind, SourceRoots, SourceTable, StackSamples};
+use site_digest::{compute_site_digest, find_common_frames};
 use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
@@ -17,19 +22,6 @@ use std::sync::{Arc, Mutex};
 
 const MAX_LINE_DISTANCE_BYTES: u64 = 32;
 const MAX_CACHED_BACKTRACE_COUNT: usize = 1024;
-
-/// A call site in a backtrace.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct SourceFrame {
-    /// The name of the calling function.
-    pub function: String,
-    /// The call site, as `file:line`.
-    pub location: String,
-    /// Whether the file belongs to the user's workspace or one of its path dependencies.
-    pub is_user_code: bool,
-    /// Whether it belongs to another package, apart from the standard library and the simulator.
-    pub is_dependency: bool,
-}
 
 /// Returns the frames that have line information, innermost first and including inlined calls.
 pub fn resolve_backtrace(build_path: &Path, addresses: &[u64]) -> io::Result<Vec<SourceFrame>> {

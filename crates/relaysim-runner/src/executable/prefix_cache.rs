@@ -1,9 +1,9 @@
 //! Lets the executions of a search share the prefix in which their specs are equal.
 
-use super::DEFAULT_SNAPSHOT_MEMORY_BYTES;
-use super::process::ResumedRun;
-use crate::executable::Ending;
+use crate::DEFAULT_SNAPSHOT_MEMORY_BYTES;
+use crate::execution::Ending;
 use crate::log_tail::LogTail;
+use crate::resumed_run::ResumedRun;
 use crate::{AttemptError, Cancellation, Executable};
 use relaysim_format::protocol::{Frame, LogLine};
 use relaysim_format::{RunRequest, RunSpec, find_first_difference};

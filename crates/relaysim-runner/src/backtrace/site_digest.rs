@@ -1,6 +1,6 @@
 //! The identity of the code at which a task waits or loops, and of the memory that exceeded a limit.
 
-use crate::backtrace::SourceFrame;
+use super::source_frame::SourceFrame;
 use relaysim_format::{Failure, FailureKind, SourceTable};
 use std::collections::HashSet;
 

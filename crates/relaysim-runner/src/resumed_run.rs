@@ -1,8 +1,8 @@
 //! A run's process whose standard input and output are one Unix socket.
 
-use super::connection::send_descriptor;
 use crate::child::spawn_with_retry;
-use crate::executable::{Ending, read_frames};
+use crate::execution::{Ending, read_frames};
+use crate::snapshot_socket::send_descriptor;
 use crate::{AttemptError, Cancellation};
 use relaysim_format::RunRequest;
 use relaysim_format::protocol::{self, Frame};
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A snapshot or a server that is silent for this long has been stopped, and the run starts without it.
-pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A child of this process. Dropping it kills the child.
 #[derive(Debug)]
@@ -39,7 +39,7 @@ pub struct ResumedRun {
     /// What a debugger can attach to.
     pub process_id: i32,
     /// A `ChildGuard`, or the connection to the server that has one.
-    pub(super) _owner: Box<dyn std::fmt::Debug + Send + Sync>,
+    pub(crate) _owner: Box<dyn std::fmt::Debug + Send + Sync>,
 }
 
 impl ResumedRun {
@@ -55,7 +55,7 @@ impl ResumedRun {
     }
 
     /// The process must have paused.
-    pub(super) fn fork_process(&mut self) -> io::Result<Self> {
+    pub(crate) fn fork_process(&mut self) -> io::Result<Self> {
         let (socket, peer) = UnixStream::pair()?;
         self.socket.set_read_timeout(Some(REPLY_TIMEOUT))?;
         send_descriptor(&self.socket, peer)?;
@@ -67,7 +67,7 @@ impl ResumedRun {
     }
 
     /// The process must have paused. Each later fork needs the returned stream on its socket before its request.
-    pub(super) fn export_heaps(&mut self) -> io::Result<impl Read> {
+    pub(crate) fn export_heaps(&mut self) -> io::Result<impl Read> {
         self.socket.set_read_timeout(Some(REPLY_TIMEOUT))?;
         self.socket.write_all(&[0])?;
         Ok(&self.socket)
@@ -88,7 +88,7 @@ impl ResumedRun {
     }
 
     /// Returns the process's share of the memory that it maps, and the size of its page tables.
-    pub(super) fn measure_memory(&self) -> io::Result<u64> {
+    pub(crate) fn measure_memory(&self) -> io::Result<u64> {
         let read_file = |name| std::fs::read_to_string(format!("/proc/{}/{name}", self.process_id));
         let text = read_file("smaps_rollup").or_else(|_| read_file("smaps"))? + &read_file("status")?;
         let fields = text.lines().filter_map(|line| line.strip_suffix(" kB")?.split_once(':'));
@@ -112,7 +112,7 @@ fn spawn_on_permanent_thread(command: Command) -> io::Result<Child> {
     reply.recv().expect("the thread answers each request")
 }
 
-pub(super) fn read_integer(mut socket: &UnixStream) -> io::Result<u32> {
+pub(crate) fn read_integer(mut socket: &UnixStream) -> io::Result<u32> {
     let mut bytes = [0; 4];
     socket.read_exact(&mut bytes)?;
     Ok(u32::from_le_bytes(bytes))
@@ -134,3 +134,6 @@ impl Read for CancellableReader<'_> {
         Err(io::Error::other(AttemptError::Cancelled))
     }
 }
+
+/// 1 GiB.
+pub const DEFAULT_SNAPSHOT_MEMORY_BYTES: u64 = 1 << 30;

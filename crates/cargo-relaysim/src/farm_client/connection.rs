@@ -4,7 +4,10 @@ use crate::exit::{CommandError, CommandResult};
 use anyhow::Context;
 use relaysim_farm::{ClientSecurity, FarmClient, PLAIN_HTTP_VARIABLE, Token, Url};
 use std::env;
+use std::time::Duration;
 
+/// Outlasts a failover of the ledger. Once the farm has answered, a command retries without limit.
+pub const FIRST_CONTACT_TIMEOUT: Duration = Duration::from_secs(60);
 pub const TOKEN_VARIABLE: &str = "RELAYSIM_TOKEN";
 pub const CA_FILE_VARIABLE: &str = "RELAYSIM_CA_FILE";
 
