@@ -75,3 +75,41 @@ Performance figures; the comparison with other simulators; `cargo xtask test`; i
 cargo home; the byte layouts, run protocol and ledger versions in formats.md; how the HTML pages and Perfetto traces
 render; lldb; AArch64, macOS and any second physical CPU; TCP congestion control; most size limits; and turn, moq, tonic,
 SRT, iroh and str0m. Behaviour between hosts was compared with the pages, not with Linux.
+
+## The manual of 0.2.0
+
+A model read all pages as a new user, and then followed them with the CLI of 8878bc40, installed from a fresh clone into an empty root. The cargo home was not
+empty. The machine was a 32-core AMD EPYC (family 25, model 17) with a load average of 40 to 80.
+
+| Page | Followed | Result |
+| --- | --- | --- |
+| README, installation | The first command, which installs from a checkout | Exit code 1, with 4 of 200 seeds failing. **It took 22 CPU-minutes** (16.4 and 6.0) where the page said 11, and the sample named a seed that now passes. Both were corrected |
+| Tutorial | Every block, in an empty directory, and then `cargo test` | Every exit code as stated. 44 seeds failed instead of 39; corrected |
+| Campaigns | A wider range; `--fresh` | The first resumed, and the second did not |
+| Statics | An invariant that reads a host's counter without `with_host` | `shared_static`, with the variable's name |
+| Shards | `--shards 4` on relay-chain; an `Rc<Cell<_>>` of two clients with `--shards 2` | The report and the usage error of the page |
+| Farm | `up` and `worker` on loopback, `run --farm --executable`, a detached client, `list`, `attach`, `cancel`, the three forms of `prune`, `replay` and `export` of a URL, `shrink --farm`, `explain --causality --farm`, and the status of seven URLs | As stated |
+| Diagnosis | `--wait-for-diagnosis`, the JSON report, `farm diagnose` of a diagnosed campaign, `farm upload` | As stated. The page now shows that output |
+| Comparison | Two builds of the tutorial's program, locally and with `--farm` | Equal output from both. **The page's command could not work,** because it named an example that records no value. It now shows this run |
+
+Three small defects of the product were found: `--release` warned that `pidfd_spawnp changed binding to STB_WEAK`; `farm prune` counted hidden lists of trials as
+deleted campaigns; and the help of `compare` named a value that relay-chain does not record.
+
+Not followed: `cargo xtask test`, installation from git or packages, `cargo xtask dist`, the container image, a profile-guided build for `--farm`, a second machine, TLS and PostgreSQL.
+
+### The sizing table
+
+[The table](../docs/performance.md#sizing-a-test) scales a full-size run of 5,000 sessions as `5,000 x 60 s / its time x its rate / the real rate`, with the rates of the programs' constants. The row of
+moq-relay scales 264 s for 6 virtual seconds. These runs of relay-chain with `--release` tested that assumption. The three of a seed ran side by side.
+
+| Sessions | Virtual time | Deliveries | User time, seeds 71 to 73 | Peak memory |
+| --- | --- | --- | --- | --- |
+| 5,000, with a mean of 2 packets/s | 600 s | 5.9e7 | 54.6, 61.2, 61.5 s | 122 to 128 MiB |
+| 200 at 50 packets/s | 600 s | 4.8e7 | 42.0, 37.8, 46.2 s | 46 to 52 MiB |
+| 1,200 at 50 packets/s | 100 s | 4.4e7 | 54.8, 53.3, 50.7 s | 128 to 172 MiB |
+
+Proportional scaling predicts 60 s for the last two rows, which is 42% and 13% above their means. Fewer sessions send fewer keepalives, and probably miss the cache less. No other scaled entry was tested.
+
+```sh
+cargo relaysim run --release --seeds 71 --parameter size=full --parameter session_count=200 --parameter high_rate_session_count=200
+```
