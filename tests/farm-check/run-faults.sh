@@ -37,8 +37,6 @@ members=() coordinators=(21)
 [[ $topology == embedded ]] || members=(10 11 12) coordinators=(21 22)
 export RELAYSIM_TOKEN=token-of-the-fault-run RELAYSIM_STACK_PASSWORD=passwordOfTheFaultRun RELAYSIM_FARM=''
 export RELAYSIM_PLAIN_HTTP=1
-# The checker does not know trials.
-export RELAYSIM_NO_DIAGNOSIS=1
 
 log_event() {
     echo "$(date +%s) $*" | tee --append events.log >&2

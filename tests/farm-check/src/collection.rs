@@ -1,5 +1,6 @@
 //! Reads the evidence from files and from the farm, after the faults have ended.
 
+use crate::evidence::list_items;
 use crate::{Campaign, Evidence, History, Line, Page, Verdict, read_json_lines};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -13,6 +14,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+const LISTING_TARGET: &str = "/api/campaigns?limit=1000000";
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const CONCURRENT_DOWNLOAD_COUNT: usize = 16;
 
 /// The inputs of [`collect_evidence`].
@@ -28,6 +31,9 @@ pub struct EvidenceSources {
     /// Replay at most this many distinct bundles, chosen at random. All are downloaded
     #[arg(long, value_name = "COUNT")]
     pub max_replay_count: Option<usize>,
+    /// How long to wait for the diagnoses and their trials to end. One that is still active then is a violation
+    #[arg(long, value_name = "SECONDS", default_value_t = 600)]
+    pub diagnosis_timeout_seconds: u64,
     /// The URL of a coordinator
     #[arg(long = "farm", value_name = "URL")]
     pub farm_url: String,
@@ -49,12 +55,14 @@ pub struct EvidenceSources {
 /// Reads the files of `sources` and the farm's final state, and replays distinct bundles from their URLs.
 pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<Evidence> {
     let farm = FarmReader { http: crate::http::create_client()?, sources, token };
+    farm.wait_for_diagnoses().await?;
     let history = History::read_file(&sources.history_path)?;
     let campaigns = farm.read_campaigns(&history).await?;
     let reference = sources.reference_path.as_ref().map_or(Ok(Vec::new()), |path| read_reference(path, &campaigns))?;
     let nondeterministic_test = sources.nondeterministic_test.clone();
     let mut evidence = Evidence { history, reference, nondeterministic_test, campaigns, ..Evidence::default() };
     evidence.trial_lists = farm.read_trial_lists(&evidence.history).await?;
+    evidence.diagnoses = farm.read_diagnoses(&evidence).await?;
     evidence.faulty_workers.clone_from(&sources.faulty_workers);
     for path in &sources.client_output_paths {
         evidence.client_outputs.insert(path.clone(), read_json_lines(path)?);
@@ -66,20 +74,25 @@ pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<
                 .insert(path.clone(), code.with_context(|| format!("cannot parse {}", code_path.display()))?);
         }
     }
-    let mut keys = BTreeSet::new();
-    for campaign in evidence.campaigns.iter().filter(|campaign| !campaign.is_removed) {
-        let build_id = campaign.spec["build_id"].as_str().context("a spec has no build_id")?;
-        if !evidence.build_digests.contains_key(build_id) {
-            let build = farm.read_body(&format!("/api/builds/{build_id}")).await;
-            let build = build.and_then(|bytes| Ok(zstd::decode_all(&*bytes)?));
-            evidence.build_digests.insert(build_id.to_owned(), compute_digest(build));
-        }
-        keys.extend(campaign.list_bundle_keys());
+    let campaigns = evidence.campaigns.iter().filter(|campaign| !campaign.is_removed);
+    let diagnoses = evidence.diagnoses.values().flatten();
+    let subjects = campaigns.clone().map(|campaign| &campaign.spec);
+    let subjects = subjects.chain(diagnoses.clone().map(|diagnosis| &diagnosis["subject"]));
+    for build_id in subjects.map(|subject| subject["build_id"].as_str()).unique() {
+        let build_id = build_id.context("a spec or a diagnosis has no build_id")?;
+        let build = farm.read_body(&format!("/api/builds/{build_id}")).await;
+        let build = build.and_then(|bytes| Ok(zstd::decode_all(&*bytes)?));
+        evidence.build_digests.insert(build_id.to_owned(), compute_digest(build));
     }
-    let downloads = stream::iter(keys)
-        .map(async |key| (key.to_owned(), compute_digest(farm.read_body(&format!("/bundles/{key}")).await)));
+    let keys = campaigns.flat_map(Campaign::list_bundle_keys).chain(diagnoses.flat_map(list_diagnosis_keys));
+    let is_capture = |key: &str| key.ends_with(".pcapng");
+    let downloads = stream::iter(BTreeSet::from_iter(keys)).map(async |key| {
+        let prefix = if is_capture(key) { "captures" } else { "bundles" };
+        (key.to_owned(), compute_digest(farm.read_body(&format!("/{prefix}/{key}")).await))
+    });
     evidence.bundle_digests = downloads.buffer_unordered(CONCURRENT_DOWNLOAD_COUNT).collect().await;
-    let digests = evidence.bundle_digests.iter().filter_map(|(key, digest)| Some((digest.clone().ok()?, key)));
+    let digests = evidence.bundle_digests.iter().filter(|(key, _)| !is_capture(key));
+    let digests = digests.filter_map(|(key, digest)| Some((digest.clone().ok()?, key)));
     let mut keys_by_digest = Vec::from_iter(BTreeMap::from_iter(digests));
     fastrand::shuffle(&mut keys_by_digest);
     let replay_count = sources.max_replay_count.unwrap_or(usize::MAX).min(keys_by_digest.len());
@@ -99,6 +112,18 @@ fn read_reference(path: &Path, campaigns: &[Campaign]) -> Result<Vec<Line>> {
     };
     ensure!(lines.iter().any(is_used), "no campaign has the build and the test of a line in {}", path.display());
     Ok(lines)
+}
+
+/// Returns the keys of the objects that `diagnosis` names.
+fn list_diagnosis_keys(diagnosis: &Value) -> impl Iterator<Item = &str> {
+    let findings = &diagnosis["findings"];
+    [&diagnosis["original_key"], &findings["bundle_key"], &findings["capture"]["key"]]
+        .into_iter()
+        .filter_map(Value::as_str)
+}
+
+fn is_not_found(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(reqwest::Error::status) == Some(reqwest::StatusCode::NOT_FOUND)
 }
 
 fn compute_digest(download: Result<Vec<u8>>) -> Result<String, String> {
@@ -130,15 +155,14 @@ impl FarmReader<'_> {
             submissions.insert(i64::deserialize(&submission["id"])?, (result_set_id, &request.body));
         }
         ensure!(!submissions.is_empty(), "the history has no acknowledged submission");
-        let listing: Vec<Value> = serde_json::from_slice(&self.read_body("/api/campaigns?limit=1000000").await?)?;
+        let listing = self.read_json(LISTING_TARGET).await?;
         let read_campaign = async |(id, (result_set_id, request)): (i64, (i64, &Value))| {
             let seeds = request["seeds"].as_str().and_then(parse_seeds).context("a submission has invalid seeds")?;
-            let is_removed = listing.iter().all(|status| status["id"] != id);
+            let is_removed = list_items(&listing).all(|status| status["id"] != id);
             let (status, verdicts) = if is_removed {
                 restore_campaign(history, id)
             } else {
-                let status = self.read_body(&format!("/api/campaigns/{id}")).await?;
-                (serde_json::from_slice(&status)?, self.read_verdicts(id).await?)
+                (self.read_json(&format!("/api/campaigns/{id}")).await?, self.read_verdicts(id).await?)
             };
             let spec = request["spec"].clone();
             Ok(Campaign { id, result_set_id, spec, seeds, status, verdicts, is_removed })
@@ -146,24 +170,78 @@ impl FarmReader<'_> {
         stream::iter(submissions).map(read_campaign).buffered(CONCURRENT_DOWNLOAD_COUNT).try_collect().await
     }
 
+    /// Diagnoses outlast their campaigns' clients, and the history must have all their requests.
+    async fn wait_for_diagnoses(&self) -> Result<()> {
+        let deadline = Instant::now() + Duration::from_secs(self.sources.diagnosis_timeout_seconds);
+        while Instant::now() < deadline && self.has_diagnosis_work().await? {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn has_diagnosis_work(&self) -> Result<bool> {
+        for history in self.read_histories().await? {
+            let diagnoses = list_items(&history["diagnoses"]);
+            let rechecks = diagnoses.clone().flat_map(|diagnosis| list_items(&diagnosis["earlier_builds"]));
+            if history["has_diagnosis_request"] == true
+                || diagnoses.clone().any(|diagnosis| diagnosis["state"] == "active")
+                || rechecks.chain(list_items(&history["rechecks"])).any(|recheck| recheck["is_complete"] == false)
+            {
+                return Ok(true);
+            }
+        }
+        // A job ends after its last findings, and a list after the loss of its planner.
+        let workers = self.read_json("/api/workers").await?;
+        Ok(list_items(&workers).any(|worker| worker["is_live"] == true && worker["lease_count"] != 0))
+    }
+
+    async fn read_histories(&self) -> Result<Vec<Value>> {
+        let listing = self.read_json(LISTING_TARGET).await?;
+        let read_history = async |status: &Value| self.read_json(&format!("/api/history/{}", status["id"])).await;
+        stream::iter(list_items(&listing)).map(read_history).buffered(CONCURRENT_DOWNLOAD_COUNT).try_collect().await
+    }
+
     async fn read_trial_lists(&self, history: &History) -> Result<Vec<Campaign>> {
         let is_pruned = history.calls.iter().any(|call| call.request.target == "/api/prune");
-        let submissions = history.list_trial_submissions().map(|(request, response)| (&request.body, &response.body));
-        let mut lists = Vec::new();
-        for (request, receipt) in submissions.unique_by(|(_, receipt)| &receipt["submission"]["id"]) {
-            let [id, result_set_id] =
-                ["id", "campaign_id"].map(|field| i64::deserialize(&receipt["submission"][field]));
-            let (id, result_set_id) = (id?, result_set_id?);
-            let status = match self.read_body(&format!("/api/campaigns/{id}")).await {
-                Err(_) if is_pruned => continue,
-                result => serde_json::from_slice(&result?)?,
+        let receipts = history.list_trial_submissions().map(|(_, response)| &response.body["submission"]["id"]);
+        let responses = history.exchanges.iter().flat_map(|call| &call.response);
+        let leases = responses.flat_map(|response| &response.body.leases).filter(|lease| lease.options.has_trials());
+        let ids = BTreeSet::from_iter(receipts.filter_map(Value::as_i64).chain(leases.map(|lease| lease.campaign_id)));
+        let read_list = async |id: i64| {
+            let status = match self.read_json(&format!("/api/campaigns/{id}")).await {
+                Err(error) if is_pruned && is_not_found(&error) => return Ok(None),
+                result => result?,
             };
-            let trial_count = request["trials"].as_array().map_or(0, Vec::len) as u64;
-            let seeds = 0..=trial_count.checked_sub(1).context("an acknowledged list has no trial")?;
-            let (spec, verdicts) = (request["spec"].clone(), self.read_verdicts(id).await?);
-            lists.push(Campaign { id, result_set_id, spec, seeds, status, verdicts, is_removed: false });
+            let result_set_id = i64::deserialize(&status["campaign_id"])?;
+            let seeds = status["seeds"].as_str().and_then(parse_seeds).context("a list has invalid seeds")?;
+            let spec = self.read_json(&format!("/api/specs/{result_set_id}")).await?;
+            let verdicts = self.read_verdicts(id).await?;
+            anyhow::Ok(Some(Campaign { id, result_set_id, spec, seeds, status, verdicts, is_removed: false }))
+        };
+        let lists = stream::iter(ids).map(read_list).buffered(CONCURRENT_DOWNLOAD_COUNT);
+        Ok(lists.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    async fn read_diagnoses(&self, evidence: &Evidence) -> Result<BTreeMap<i64, Option<Value>>> {
+        let (histories, calls) = (self.read_histories().await?, &evidence.history.calls);
+        let responses = calls.iter().filter_map(|call| Some((call.get_path(), &call.response.as_ref()?.body)));
+        let client_histories = responses.clone().filter(|(path, _)| path.starts_with("/api/history/"));
+        let histories = histories.iter().chain(client_histories.map(|(_, body)| body));
+        let ids = (histories.flat_map(|history| list_items(&history["diagnoses"])))
+            .filter_map(|diagnosis| diagnosis["id"].as_i64())
+            .chain(responses.filter_map(|(path, body)| match path {
+                "/api/diagnoses" => body.as_i64(),
+                _ => path.strip_prefix("/api/diagnoses/")?.parse().ok(),
+            }))
+            .chain(evidence.trial_lists.iter().filter_map(Campaign::get_diagnosis_id));
+        let mut diagnoses = BTreeMap::new();
+        for id in BTreeSet::from_iter(ids) {
+            match self.read_json(&format!("/api/diagnoses/{id}")).await {
+                Err(error) if is_not_found(&error) => diagnoses.insert(id, None),
+                result => diagnoses.insert(id, Some(result?)),
+            };
         }
-        Ok(lists)
+        Ok(diagnoses)
     }
 
     /// Each page is decoded while the coordinator prepares the next.
@@ -180,14 +258,19 @@ impl FarmReader<'_> {
         pages.map_ok(decode_page).try_buffered(CONCURRENT_DOWNLOAD_COUNT).try_concat().await
     }
 
+    async fn read_json(&self, target: &str) -> Result<Value> {
+        Ok(serde_json::from_slice(&self.read_body(target).await?)?)
+    }
+
     async fn read_body(&self, target: &str) -> Result<Vec<u8>> {
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
             let request = self.http.get(format!("{}{target}", self.sources.farm_url));
             let response = request.bearer_auth(self.token).timeout(RETRY_TIMEOUT).send().await?;
-            let (status, body) = (response.status(), response.bytes().await?);
+            let (status, result) = (response.status(), response.error_for_status_ref().map(drop));
+            let body = response.bytes().await?;
             if status != 503 || Instant::now() >= deadline {
-                ensure!(status == 200, "GET {target}: {status}: {}", String::from_utf8_lossy(&body));
+                result.with_context(|| format!("GET {target}: {}", String::from_utf8_lossy(&body)))?;
                 return Ok(body.into());
             }
             tokio::time::sleep(Duration::from_secs(1)).await;

@@ -6,6 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
+/// Returns the items of a JSON array, and none for another value.
+pub(crate) fn list_items(value: &Value) -> std::slice::Iter<'_, Value> {
+    value.as_array().map(|items| items.iter()).unwrap_or_default()
+}
+
 /// The final state of a campaign that the farm acknowledged.
 #[derive(Clone, Debug)]
 pub struct Campaign {
@@ -26,8 +31,18 @@ pub struct Campaign {
 }
 
 impl Campaign {
+    /// Returns whether it is a list or a job within the share of all diagnoses.
+    pub fn is_background(&self) -> bool {
+        self.status["command_id"] == 0 && self.spec["trials_digest"].is_string()
+    }
+
+    /// Returns the ID of the diagnosis whose job it is.
+    pub fn get_diagnosis_id(&self) -> Option<i64> {
+        self.spec["trials_digest"].as_str()?.strip_prefix("diagnosis-")?.parse().ok()
+    }
+
     fn list_quarantines(&self) -> impl Iterator<Item = &Value> {
-        self.status["quarantined_workers"].as_array().into_iter().flatten()
+        list_items(&self.status["quarantined_workers"])
     }
 
     pub(crate) fn list_quarantined_names(&self) -> impl Iterator<Item = &str> {
@@ -43,11 +58,11 @@ impl Campaign {
     }
 
     pub(crate) fn list_abandoned_seeds(&self) -> impl Iterator<Item = &Value> {
-        self.status["abandoned_seeds"].as_array().into_iter().flatten()
+        list_items(&self.status["abandoned_seeds"])
     }
 
     pub(crate) fn list_conflicts(&self) -> impl Iterator<Item = &Value> {
-        self.status["verdict_conflicts"].as_array().into_iter().flatten()
+        list_items(&self.status["verdict_conflicts"])
     }
 
     /// Returns the keys of the canary's bundle and of every failure's, confirmed or not.
@@ -76,11 +91,15 @@ pub struct Evidence {
     pub exit_codes: BTreeMap<PathBuf, i32>,
     /// The acknowledged submissions.
     pub campaigns: Vec<Campaign>,
-    /// The acknowledged lists of trials that the farm still has. Their seeds are indexes.
+    /// The lists of trials and the jobs of diagnoses that have a receipt or a lease, if the farm still has them. Their
+    /// seeds are indexes.
     pub trial_lists: Vec<Campaign>,
+    /// The answer to `GET /api/diagnoses/ID` for each diagnosis that the history or a campaign names, or `None` if the
+    /// farm no longer has it.
+    pub diagnoses: BTreeMap<i64, Option<Value>>,
     /// The digest of each downloaded and decompressed build, by build ID.
     pub build_digests: BTreeMap<String, Result<String, String>>,
-    /// The digest of each downloaded bundle, by key.
+    /// The digest of each downloaded bundle or capture, by key.
     pub bundle_digests: BTreeMap<String, Result<String, String>>,
     /// The exit status and the output of `relaysim replay`, by bundle digest.
     pub replay_outputs: BTreeMap<String, Result<String, String>>,

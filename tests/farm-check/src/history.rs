@@ -32,6 +32,17 @@ pub struct Request<Body = Value> {
     pub body: Body,
 }
 
+impl<Body> Request<Body> {
+    /// Turns a request for the lists of diagnosis `ID` into the equivalent one of the client `diagnosis-ID`.
+    fn remove_diagnosis_prefix(&mut self) {
+        if let Some((id, suffix)) = self.target.strip_prefix("/api/diagnoses/").and_then(|path| path.split_once('/'))
+            && (suffix == "trials" || suffix.starts_with("campaigns/"))
+        {
+            (self.client, self.target) = (Some(format!("diagnosis-{id}")), format!("/api/{suffix}"));
+        }
+    }
+}
+
 /// A response, recorded before its client received it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Response<Body = Value> {
@@ -184,11 +195,12 @@ impl History {
 
     fn add_parsed_entry(&mut self, entry: Entry, exchange: Option<ExchangeRequest>) -> Result<()> {
         match entry {
-            Entry::Request(request) => {
+            Entry::Request(mut request) => {
+                request.remove_diagnosis_prefix();
                 let (index, body) = (request.index, request.body.get());
                 let location = if let Some(body) = exchange {
                     (CallKind::Exchange, Call::push_request(&mut self.exchanges, request, body))
-                } else if request.method == "PUT" {
+                } else if request.method == "PUT" && !request.target.ends_with("/findings") {
                     let body = (serde_json::from_str(body)?, Option::deserialize(&request.uploaded_failure)?);
                     (CallKind::Upload, Call::push_request(&mut self.uploads, request, body))
                 } else if request.target.split('?').next().is_some_and(|path| path.ends_with("/verdicts")) {

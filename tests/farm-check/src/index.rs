@@ -2,11 +2,12 @@
 
 use crate::timeline::Timeline;
 use crate::{
-    AttemptError, Campaign, Evidence, Exchange, ExchangeRequest, Execution, Lease, LeaseId, Name, Outcome, Request,
-    Response, SeedSet, Verdict,
+    AttemptError, Call, Campaign, Evidence, Exchange, ExchangeRequest, Execution, Lease, LeaseId, Name, Outcome, Page,
+    Request, Response, SeedSet, Verdict,
 };
 use anyhow::{Result, ensure};
 use itertools::Itertools;
+use serde_json::Value;
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
 
@@ -210,6 +211,9 @@ pub(crate) struct Index<'a> {
     pub last_use_indexes: HashMap<u64, usize>,
     /// By campaign: its acknowledged submissions.
     submissions: HashMap<i64, Vec<(&'a Request, &'a Response)>>,
+    /// By path, without the query.
+    calls: HashMap<&'a str, Vec<&'a Call>>,
+    pages: HashMap<&'a str, Vec<&'a Call<Value, Page>>>,
     empty_set: ResultSet<'a>,
 }
 
@@ -220,8 +224,20 @@ impl<'a> Index<'a> {
         let get_id = |(_, response): &(&Request, &Response)| response.body["submission"]["id"].as_i64().unwrap_or(0);
         let submissions = history.list_submissions().into_group_map_by(get_id);
         let (timeline, messages) = (Timeline::new(history), Vec::new());
-        let mut index =
-            Self { evidence, timeline, messages, result_sets, revocations, last_use_indexes, submissions, empty_set };
+        let calls = history.calls.iter().into_group_map_by(|call| call.get_path());
+        let pages = history.pages.iter().into_group_map_by(|call| call.get_path());
+        let mut index = Self {
+            evidence,
+            timeline,
+            messages,
+            result_sets,
+            revocations,
+            last_use_indexes,
+            submissions,
+            calls,
+            pages,
+            empty_set,
+        };
         for message in group_copies(&history.exchanges) {
             index.add_grants(&message)?;
             index.add_results(&message);
@@ -301,6 +317,21 @@ impl<'a> Index<'a> {
         self.result_sets.get(&id).unwrap_or(&self.empty_set)
     }
 
+    /// Returns the calls of `path` in request order, apart from exchanges, uploads and pages.
+    pub fn get_calls(&self, path: &str) -> &[&'a Call] {
+        self.calls.get(path).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the reads of the verdicts of campaign `id` in request order.
+    pub fn get_pages(&self, id: i64) -> &[&'a Call<Value, Page>] {
+        self.pages.get(&*format!("/api/campaigns/{id}/verdicts")).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the requests to cancel the campaign, the list or the diagnosis `id`.
+    pub fn get_cancellations(&self, id: i64) -> &[&'a Call] {
+        self.get_calls(&format!("/api/campaigns/{id}/cancel"))
+    }
+
     /// Returns the only seed of the canary of `campaign`.
     pub fn get_canary(&self, campaign: &Campaign) -> SeedHistory<'_> {
         self.get_result_set(-campaign.id).get_seed(0)
@@ -333,7 +364,7 @@ impl<'a> Index<'a> {
 
     /// Returns the index of the first request with the idempotency key of `submission`.
     pub fn find_first_copy_index(&self, submission: &Request) -> usize {
-        let mut requests = self.evidence.history.calls.iter().map(|call| &call.request);
+        let mut requests = self.get_calls(&submission.target).iter().map(|call| &call.request);
         requests.find(|request| request.idempotency_key == submission.idempotency_key).unwrap_or(submission).index
     }
 

@@ -4,12 +4,13 @@ use crate::history::{Entry, Request, Response};
 use crate::upload::describe_uploaded_failure;
 use anyhow::{Context, Result};
 use axum::Router;
-use axum::body::Bytes;
+use axum::body::{Body, Bytes};
 use axum::extract::DefaultBodyLimit;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, StatusCode};
 use axum_server::tls_rustls::RustlsConfig;
+use futures_util::stream;
 use serde_json::value::{RawValue, to_raw_value};
 use std::fs::File;
 use std::io::Write;
@@ -21,7 +22,7 @@ use tokio::net::TcpListener;
 /// A duplicate's delay is 2^N ms for N up to this, so that some race with the original and some outlive its lease.
 const MAX_DELAY_EXPONENT: u32 = 13;
 
-type Reply = (StatusCode, HeaderMap, Bytes);
+type Reply = (StatusCode, HeaderMap, Body);
 
 /// Forwards requests to coordinators. Clones share one history.
 #[derive(Clone)]
@@ -100,17 +101,38 @@ impl Proxy {
         let request = self.http.request(parts.method, url).headers(parts.headers);
         let response = request.body(body).send().await?;
         let (status, headers) = (response.status(), response.headers().clone());
+        if status.is_success() && !is_json(&headers) && response.content_length() != Some(0) {
+            return Ok((status, headers, self.clone().stream_download(request_index, response)));
+        }
         let bytes = response.bytes().await?;
         let body = if status.is_success() {
             summarize_body(&headers, &bytes)
         } else {
             encode_text(&String::from_utf8_lossy(&bytes))
         };
+        self.append_response(request_index, status, body);
+        Ok((status, headers, bytes.into()))
+    }
+
+    /// Forwards each chunk when the next has arrived, so the digest is recorded before the client has the last one.
+    fn stream_download(self, request_index: usize, response: reqwest::Response) -> Body {
+        let state = Some((self, response, blake3::Hasher::new(), Bytes::new()));
+        Body::from_stream(stream::try_unfold(state, move |state| async move {
+            let Some((proxy, mut response, mut hasher, chunk)) = state else { return reqwest::Result::Ok(None) };
+            hasher.update(&chunk);
+            let Some(next_chunk) = response.chunk().await? else {
+                proxy.append_response(request_index, response.status(), encode_text(&hasher.finalize().to_hex()));
+                return Ok(Some((chunk, None)));
+            };
+            Ok(Some((chunk, Some((proxy, response, hasher, next_chunk)))))
+        }))
+    }
+
+    fn append_response(&self, request_index: usize, status: StatusCode, body: Box<RawValue>) {
         self.append_entry(|index| {
             let time_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
             Entry::Response(Response { index, request_index, time_ms, status: status.as_u16(), body })
         });
-        Ok((status, headers, bytes))
     }
 
     /// A failed write poisons the lock, so no later message passes unrecorded.
@@ -123,10 +145,14 @@ impl Proxy {
     }
 }
 
+fn is_json(headers: &HeaderMap) -> bool {
+    headers.get(CONTENT_TYPE).is_some_and(|value| value == "application/json")
+}
+
 fn summarize_body(headers: &HeaderMap, bytes: &[u8]) -> Box<RawValue> {
-    let json_type = headers.get(CONTENT_TYPE).filter(|value| *value == "application/json");
+    let text = str::from_utf8(bytes).ok().filter(|_| is_json(headers));
     // A line break in JSON is only white space, but would end the history's line.
-    let json = json_type.and_then(|_| RawValue::from_string(str::from_utf8(bytes).ok()?.replace('\n', " ")).ok());
+    let json = text.and_then(|text| RawValue::from_string(text.replace('\n', " ")).ok());
     json.unwrap_or_else(|| encode_text(&blake3::hash(bytes).to_hex()))
 }
 

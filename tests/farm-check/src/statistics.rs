@@ -1,6 +1,7 @@
 //! Counts that show which situations a history contains. A check of a history without faults proves little.
 
 use crate::index::{Acceptance, Content, Index, SeedResult};
+use crate::promises::diagnosis_share::list_limited_grants;
 use crate::promises::fairness::{count_choices, find_lease_ends};
 use crate::{Campaign, Evidence};
 use itertools::Itertools;
@@ -18,6 +19,8 @@ pub fn compute_statistics(evidence: &Evidence) -> anyhow::Result<BTreeMap<&'stat
     let acceptance_indexes = results().filter_map(SeedResult::get_acceptance_index).dedup().sorted();
     let acceptance_times_ms = acceptance_indexes.map(|entry| index.timeline.get_time_ms(entry));
     let max_stall_ms = acceptance_times_ms.tuple_windows().map(|(first, second)| second.saturating_sub(first)).max();
+    let count_diagnoses =
+        |state: &str| evidence.diagnoses.values().flatten().filter(|diagnosis| diagnosis["state"] == state).count();
     let responses = history.exchanges.iter().flat_map(|call| &call.response);
     Ok(BTreeMap::from([
         ("calls", history.list_response_times().count()),
@@ -27,6 +30,10 @@ pub fn compute_statistics(evidence: &Evidence) -> anyhow::Result<BTreeMap<&'stat
         ("campaigns_sharing", evidence.campaigns.iter().duplicates_by(|campaign| campaign.result_set_id).count()),
         ("campaign_choices_compared", count_choices(&index)),
         ("conflicts", evidence.campaigns.iter().flat_map(Campaign::list_conflicts).count()),
+        ("diagnoses_complete", count_diagnoses("complete")),
+        ("diagnoses_failed", count_diagnoses("failed")),
+        ("diagnosis_job_leases", leases().filter(|lease| lease.options.shard_count == 0).count()),
+        ("diagnosis_leases_beside_campaign", list_limited_grants(&index).len()),
         ("failures_uploaded", count_results(Acceptance::Upload)),
         ("exit_codes", evidence.exit_codes.len()),
         ("seeds_abandoned", evidence.campaigns.iter().flat_map(Campaign::list_abandoned_seeds).count()),
@@ -43,6 +50,7 @@ pub fn compute_statistics(evidence: &Evidence) -> anyhow::Result<BTreeMap<&'stat
         ("results_provisional_hang", results().filter(is_first_hang).count()),
         ("results_rejected", count_results(Acceptance::Rejected)),
         ("results_unanswered", count_results(Acceptance::Unknown)),
+        ("trial_lists", evidence.trial_lists.len()),
         ("trial_results", evidence.trial_lists.iter().map(|list| list.verdicts.len()).sum()),
         ("verdicts", verdicts().count()),
         ("verdicts_nondeterminism", verdicts().filter(|verdict| verdict.outcome.summary.is_nondeterminism()).count()),

@@ -1,7 +1,7 @@
 //! Where the workers' time went. The history has the duration of each execution, and the time of its report.
 //!
-//! An execution counts as ending with its report, so the times of one in a batch or with an upload are that much late.
-//! One that was cancelled or lost is never reported, and counts as idle time.
+//! The executions of a request count as ending with it, but as starting no earlier than their first lease. One that
+//! was cancelled or lost is never reported, and counts as idle time.
 
 use crate::index::{Acceptance, Content, Index, SeedHistory, SeedResult};
 use crate::{Evidence, Name};
@@ -17,10 +17,12 @@ const MIN_EXECUTION_SECONDS: f64 = 1e-5;
 struct TimedExecution {
     seed: u64,
     worker: Name,
+    grant_index: usize,
     send_index: usize,
     wall_seconds: f64,
     shard_count: u32,
     is_failure: bool,
+    is_trial: bool,
 }
 
 /// Times are seconds since the submission.
@@ -42,19 +44,22 @@ fn describe_execution(history: SeedHistory, result: &SeedResult) -> Option<Timed
     let grant = history.list_own_grants(result).last().filter(|_| result.acceptance != Acceptance::Upload)?;
     let leased_seconds: f64 = grant.get_executions(result.seed).iter().map(|other| other.outcome.wall_seconds).sum();
     let wall_seconds = match result.content {
-        Content::Verdict(verdict) => verdict.total_wall_seconds - leased_seconds,
+        Content::Verdict(verdict) if !grant.lease.options.has_trials() => verdict.total_wall_seconds - leased_seconds,
         _ => result.get_outcome()?.wall_seconds,
     };
     let (&SeedResult { seed, sender: worker, send_index, .. }, options) = (result, &grant.lease.options);
-    let shard_count = options.shard_count.min(grant.request.worker.core_count).max(1);
+    // The job of a diagnosis has no core.
+    let shard_count = options.shard_count.min(grant.request.worker.core_count);
     let is_failure = result.get_outcome()?.summary.failure.is_some();
-    (wall_seconds >= MIN_EXECUTION_SECONDS).then_some(TimedExecution {
+    (wall_seconds >= MIN_EXECUTION_SECONDS && shard_count > 0).then_some(TimedExecution {
         seed,
         worker,
+        grant_index: history.list_own_grants(result).next()?.response_index,
         send_index,
         wall_seconds,
         shard_count,
         is_failure,
+        is_trial: options.has_trials(),
     })
 }
 
@@ -66,7 +71,7 @@ fn format_percentiles(values: impl Iterator<Item = f64>, percents: [usize; 3]) -
 }
 
 /// Returns a Markdown table of the timings in the history of `evidence`, without canaries. They start at the first
-/// submission of `client`, or of any client.
+/// submission of `client`, or of any client, and end with the last seed. Trials count only as busy time.
 pub fn format_timings(evidence: &Evidence, client: Option<&str>) -> Result<String> {
     let index = Index::new(evidence)?;
     let (_, receipt) = (evidence.history.list_submissions())
@@ -79,7 +84,8 @@ pub fn format_timings(evidence: &Evidence, client: Option<&str>) -> Result<Strin
         .filter(|execution| execution.send_index > receipt.index)
         .sorted_by_key(|execution| execution.send_index)
         .collect_vec();
-    let duration = get_time(executions.last().context("the history has no execution")?.send_index);
+    let seed_executions = || executions.iter().filter(|execution| !execution.is_trial);
+    let duration = get_time(seed_executions().next_back().context("the history has no execution")?.send_index);
 
     let mut live_periods = HashMap::new();
     for message in &index.messages {
@@ -93,7 +99,10 @@ pub fn format_timings(evidence: &Evidence, client: Option<&str>) -> Result<Strin
         let core_seconds: f64 = executions.iter().map(|run| run.wall_seconds * f64::from(run.shard_count)).sum();
         let min_seconds = core_seconds / core_counts[&worker].max(1.0);
         let seconds = executions.iter().map(|execution| execution.wall_seconds).fold(min_seconds, f64::max);
-        (worker, Period { start: end - seconds, end, core_count: core_seconds / seconds })
+        // During an outage of the ledger, `end` is the time of the last response before it.
+        let grant_index = executions.iter().map(|execution| execution.grant_index).min().unwrap_or(0);
+        let start = get_time(grant_index).max(end - seconds);
+        (worker, Period { start, end: start + seconds, core_count: core_seconds / seconds })
     };
     let reports = executions.chunk_by(|first, second| first.send_index == second.send_index);
     let busy_periods = reports.map(describe_report).collect_vec();
@@ -109,22 +118,34 @@ pub fn format_timings(evidence: &Evidence, client: Option<&str>) -> Result<Strin
     };
     let [busy_seconds, live_seconds] = count_core_seconds(0.0, duration);
     let (live_core_count, limit) = (live_seconds / duration, duration * busy_seconds / live_seconds);
-    let periods_by_worker = busy_periods.iter().copied().into_group_map();
+    let periods_by_worker = busy_periods.iter().copied().filter(|(_, period)| period.start < duration).into_group_map();
     let starts = periods_by_worker.values().map(|periods| periods[0].start);
-    let ends = periods_by_worker.values().filter_map(|periods| Some(periods.last()?.end));
+    let ends = periods_by_worker.values().filter_map(|periods| Some(periods.last()?.end.min(duration)));
     let interval_starts = (0..).map(|count| f64::from(count) * INTERVAL_SECONDS).take_while(|start| *start < duration);
     let format_run_times = |is_failure| {
-        let executions = executions.iter().filter(|execution| execution.is_failure == is_failure);
+        let executions = seed_executions().filter(|execution| execution.is_failure == is_failure);
         let seconds = executions.map(|execution| execution.wall_seconds);
         let (count, total) = (seconds.clone().count(), seconds.clone().sum::<f64>());
-        format!("{count}; {:.3} s; {}", total / count.max(1) as f64, format_percentiles(seconds, [50, 99, 100]))
+        format!("{count}; {:.3} s; {}", total.abs() / count.max(1) as f64, format_percentiles(seconds, [50, 99, 100]))
     };
-    let verdicts = result_sets().flat_map(|result_set| result_set.list_seeds());
+    let verdicts =
+        result_sets().filter(|result_set| !result_set.has_trials()).flat_map(|result_set| result_set.list_seeds());
     let verdicts = verdicts.filter_map(|history| {
         let results = history.results.iter().filter(|result| result.send_index > receipt.index);
-        results.rev().find_map(SeedResult::get_possible_verdict)
+        results.rev().find_map(|result| Some((result.get_possible_verdict()?, result.commit_index)))
     });
-    let pairs = verdicts.filter_map(|verdict| Some([verdict.outcome.worker, verdict.compared_worker?])).collect_vec();
+    let verdicts = verdicts.collect_vec();
+    let verdict_counts = verdicts.iter().filter_map(|(_, commit_index)| *commit_index).counts().into_iter();
+    let verdict_counts = verdict_counts.map(|(index, count)| ((get_time(index) / INTERVAL_SECONDS) as usize, count));
+    let verdict_counts = verdict_counts.into_grouping_map().sum();
+    let format_rate =
+        |interval| format!("{:.0}", verdict_counts.get(&interval).map_or(0, |count| *count) as f64 / INTERVAL_SECONDS);
+    let trial_ends =
+        executions.iter().filter(|execution| execution.is_trial).map(|execution| get_time(execution.send_index));
+    let pairs = verdicts
+        .iter()
+        .filter_map(|(verdict, _)| Some([verdict.outcome.worker, verdict.compared_worker?]))
+        .collect_vec();
     let count_different = |get_key: fn(Name) -> &'static str| {
         pairs.iter().filter(|[first, second]| get_key(*first) != get_key(*second)).count()
     };
@@ -141,15 +162,17 @@ pub fn format_timings(evidence: &Evidence, client: Option<&str>) -> Result<Strin
         ("Busy share of the live cores", format_busy_share(0.0, duration)),
         (
             "The same per 10 s",
-            interval_starts.map(|start| format_busy_share(start, start + INTERVAL_SECONDS)).join(" "),
+            interval_starts.clone().map(|start| format_busy_share(start, start + INTERVAL_SECONDS)).join(" "),
         ),
+        ("Verdicts per second, per 10 s", (0..interval_starts.count()).map(format_rate).join(" ")),
+        ("End of the trials: 50%; 90%; all", format_percentiles(trial_ends, [50, 90, 100])),
         ("Passed executions: count; mean; p50; p99; maximum", format_run_times(false)),
         ("Failed executions: count; mean; p50; p99; maximum", format_run_times(true)),
         (
             "Verdicts with two executions: all; on two machines; with names that differ before the last hyphen",
             format!("{}; {}; {}", pairs.len(), count_different(Name::get_machine), count_different(get_prefix)),
         ),
-        ("Last executions", executions.iter().tail(LAST_EXECUTION_COUNT).map(format_execution).join("; ")),
+        ("Last executions", seed_executions().tail(LAST_EXECUTION_COUNT).map(format_execution).join("; ")),
     ];
     let rows = rows.into_iter().map(|(measure, result)| format!("| {measure} | {result} |")).join("\n");
     Ok(format!("| Measure | Result |\n| --- | --- |\n{rows}"))
@@ -180,8 +203,7 @@ mod tests {
             (json!({ "outcome": create_outcome("a-0", 10) }), json!({ "secs": 30, "nanos": 0 }));
         let create_id = |token| json!({ "fencing_token": token, "nonce": 0, "result_set_id": 1 });
         let create_leases = |token, executions| {
-            let options =
-                json!({ "build_id": "", "shard_count": 1, "hang_timeout": duration, "download_time": duration });
+            let options = json!({ "build_id": "", "shard_count": 1, "hang_timeout": duration, "download_time": duration, "verification_rate": { "parts_per_million": 0 } });
             json!([{ "id": create_id(token), "campaign_id": 1, "options": options, "seeds": [[7, 7]], "executions": { "7": executions } }])
         };
         let verdict = json!({ "seed": 7, "outcome": create_outcome("a-1", 5), "compared_worker": "a-0", "total_wall_seconds": 15 });

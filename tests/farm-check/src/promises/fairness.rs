@@ -49,11 +49,11 @@ pub(crate) fn count_choices(index: &Index) -> usize {
 }
 
 /// The intervals of history indexes in which leases had cores, as the sorted starts and ends of each core's.
-struct Intervals([Vec<usize>; 2]);
+pub(super) struct Intervals([Vec<usize>; 2]);
 
 impl Intervals {
     /// A lease has one core for each shard, but no more than its worker has.
-    fn new<'a>(leases: impl Iterator<Item = (&'a Grant<'a>, (usize, usize))>) -> Self {
+    pub fn new<'a>(leases: impl Iterator<Item = (&'a Grant<'a>, (usize, usize))>) -> Self {
         let intervals = leases.flat_map(|(grant, interval)| {
             std::iter::repeat_n(interval, grant.lease.options.shard_count.min(grant.request.worker.core_count) as usize)
         });
@@ -62,7 +62,7 @@ impl Intervals {
     }
 
     /// Returns the number that start before `start_limit`, less the number that end before `end_limit`.
-    fn count_open(&self, start_limit: usize, end_limit: usize) -> u64 {
+    pub fn count_open(&self, start_limit: usize, end_limit: usize) -> u64 {
         let Self([starts, ends]) = self;
         starts
             .partition_point(|index| *index < start_limit)
@@ -94,7 +94,8 @@ struct Share<'a> {
     certain_leases: Intervals,
     /// The times in which a lease can have counted.
     possible_leases: Intervals,
-    possible_canary_leases: Intervals,
+    /// The same for its canary, and for the rechecks of its command if it is the first of that.
+    possible_other_leases: Intervals,
 }
 
 /// Returns, by fencing token, the index of the response by which a holder had returned its lease.
@@ -155,6 +156,10 @@ fn list_shares<'a>(index: &'a Index) -> Vec<Share<'a>> {
         let grants = result_set.grants.iter().filter(|grant| grant.lease.campaign_id == campaign.id);
         // A core can get two leases at once, and only the last one counts for it.
         let last_grants = grants.clone().rev().unique_by(|grant| grant.send_index);
+        let is_in_command = |other: &&Campaign| other.status["command_id"] == campaign.status["command_id"];
+        let is_first = index.evidence.campaigns.iter().find(is_in_command)?.id == campaign.id;
+        let rechecks = index.evidence.trial_lists.iter().filter(|list| is_first && is_in_command(list));
+        let other_sets = rechecks.map(|list| list.result_set_id).chain([-campaign.id]);
         Some(Share {
             campaign,
             submission_index: index.find_submission_index(campaign),
@@ -167,8 +172,8 @@ fn list_shares<'a>(index: &'a Index) -> Vec<Share<'a>> {
                 Some((grant, (grant.response_index, *index.last_use_indexes.get(&grant.get_token())?)))
             })),
             possible_leases: Intervals::new(grants.map(get_widest_interval)),
-            possible_canary_leases: Intervals::new(
-                index.get_result_set(-campaign.id).grants.iter().map(get_widest_interval),
+            possible_other_leases: Intervals::new(
+                other_sets.flat_map(|id| &index.get_result_set(id).grants).map(get_widest_interval),
             ),
         })
     };
@@ -223,7 +228,7 @@ impl Share<'_> {
     }
 }
 
-/// The cores of all lists of trials over time.
+/// The cores of all lists of trials over time, apart from those of diagnoses.
 struct TrialCores {
     possible_leases: Intervals,
     /// For each submitted list, the indexes between which it can have been active.
@@ -242,12 +247,16 @@ impl TrialCores {
         let stop_indexes = inactive_pages.chain(cancellations).into_grouping_map().min();
         let find_stop = |id: i64| stop_indexes.get(&*format!("/api/campaigns/{id}")).copied().unwrap_or(usize::MAX);
         let (end_indexes, result_sets) = (find_lease_ends(index), index.result_sets.values());
-        let leases = result_sets.filter(|set| set.has_trials()).flat_map(|set| &set.grants).map(|grant| {
+        let background_ids = index.evidence.trial_lists.iter().filter(|list| list.is_background()).map(|list| list.id);
+        let background_ids = HashSet::<_>::from_iter(background_ids);
+        let grants = result_sets.filter(|set| set.has_trials()).flat_map(|set| &set.grants);
+        let leases = grants.filter(|grant| !background_ids.contains(&grant.lease.campaign_id)).map(|grant| {
             let (_, (start, end)) = get_widest_interval(&end_indexes, grant);
             (grant, (start, end.min(find_stop(grant.lease.campaign_id))))
         });
-        let active_intervals = history.list_trial_submissions().map(|(request, response)| {
-            (index.find_first_copy_index(request), find_stop(response.body["submission"]["id"].as_i64().unwrap_or(0)))
+        let active_intervals = history.list_trial_submissions().filter_map(|(request, response)| {
+            let id = response.body["submission"]["id"].as_i64().filter(|id| !background_ids.contains(id))?;
+            Some((index.find_first_copy_index(request), find_stop(id)))
         });
         Self { possible_leases: Intervals::new(leases), active_intervals: active_intervals.collect() }
     }
@@ -283,9 +292,9 @@ fn visit_choices(index: &Index, shares: &[Share], mut visit_choice: impl FnMut(C
             let [chosen_members, other_members] = [chosen, other]
                 .map(|share| if is_one_command { std::slice::from_ref(share) } else { get_command(share) });
             let count_max_cores = |share: &&Share| {
-                let canary_count = share.possible_canary_leases.count_open(response_index, send_index);
+                let other_count = share.possible_other_leases.count_open(response_index, send_index);
                 share.possible_leases.count_open(response_index, send_index)
-                    + if is_one_command { 0 } else { canary_count }
+                    + if is_one_command { 0 } else { other_count }
             };
             let chosen_count =
                 chosen_members.iter().map(|share| share.certain_leases.count_open(send_index, response_index)).sum();

@@ -16,7 +16,7 @@ pub(super) fn check_receipts(index: &Index, violations: &mut Violations) {
         });
     }
     let leases = index.result_sets.values().flat_map(|result_set| &result_set.grants).map(|grant| grant.lease);
-    // The farm starts some lists of trials itself, and a prune deletes them.
+    // `trials` checks the others, of which the farm starts some itself.
     let leases = leases.filter(|lease| !lease.options.has_trials());
     for (id, result_set_id) in leases.map(|lease| (lease.campaign_id, lease.id.result_set_id)).unique() {
         let has_receipt = index.evidence.campaigns.iter().any(|campaign| {

@@ -1,6 +1,8 @@
 //! The promises, and the pure functions that check them.
 
 mod clients;
+mod diagnoses;
+pub(crate) mod diagnosis_share;
 mod distrust;
 mod endings;
 mod executions;
@@ -73,6 +75,11 @@ pub enum Promise {
     Mismatch,
     /// A list of trials shares no result set, is not listed, and runs no trial again to compare it.
     Trial,
+    /// Each cause of a campaign that asked for it gets one diagnosis. That ends, and keeps the findings that a worker
+    /// sent, with their objects.
+    Diagnosis,
+    /// Beside an active campaign, all diagnoses get at most an eighth of the cores, and a worker plans at most one.
+    DiagnosisShare,
 }
 
 /// Evidence against a promise.
@@ -103,13 +110,8 @@ pub fn find_violations(evidence: &Evidence) -> anyhow::Result<Vec<Violation>> {
         let checker = SeedChecker::new(index, id, &mut violations);
         let mut checker = SeedChecker { reference: checker.find_reference(&reference), ..checker };
         result_set.list_seeds().for_each(|history| checker.check_seed(history));
-        if result_set.has_trials() {
-            trials::check_result_set(index, id, result_set, &mut violations);
-        }
     }
-    for list in &evidence.trial_lists {
-        trials::check_list(index, list, &mut violations)?;
-    }
+    trials::check_lists(index, &mut violations)?;
     for campaign in &evidence.campaigns {
         executions::check_campaign(index, campaign, &reference, &mut violations);
         verdicts::check_campaign(index, campaign, &mut violations);
@@ -119,6 +121,8 @@ pub fn find_violations(evidence: &Evidence) -> anyhow::Result<Vec<Violation>> {
         quarantine::check_quarantines(index, campaign, &mut violations);
         reads::check_reads(index, campaign, &mut violations)?;
     }
+    diagnoses::check_diagnoses(index, &mut violations);
+    diagnosis_share::check_share(index, &mut violations);
     fairness::check_choices(index, &mut violations);
     isolation::check_worker_names(index, &mut violations);
     clients::check_clients(index, &mut violations);

@@ -1,6 +1,7 @@
 //! What clients received, compared with the final verdicts.
 
 use super::{Promise, Violations};
+use crate::evidence::list_items;
 use crate::index::{Index, SeedResult};
 use crate::{Call, Campaign, Page, Request, Response};
 use anyhow::Result;
@@ -10,8 +11,8 @@ use serde_json::Value;
 use std::collections::HashMap;
 
 pub(super) fn check_reads(index: &Index, campaign: &Campaign, violations: &mut Violations) -> Result<()> {
-    let (id, history) = (campaign.id, &index.evidence.history);
-    let results = index.get_result_set(campaign.result_set_id).get_results(campaign.seeds.clone());
+    let (id, result_set) = (campaign.id, index.get_result_set(campaign.result_set_id));
+    let results = result_set.get_results(campaign.seeds.clone());
     let (mut send_indexes, mut acceptance_indexes) = (Vec::new(), Vec::new());
     for seed_results in results.chunk_by(|first, second| first.seed == second.seed) {
         let verdicts = seed_results.iter().filter(|result| result.get_verdict().is_some());
@@ -24,24 +25,28 @@ pub(super) fn check_reads(index: &Index, campaign: &Campaign, violations: &mut V
     let mut checker = ReadChecker {
         campaign,
         final_index,
-        resume_index: find_last_resume(&history.calls, id).unwrap_or(0).max(final_index),
+        resume_index: find_last_resume(index, id).unwrap_or(0).max(final_index),
         send_indexes,
         acceptance_indexes,
         failure_offsets: campaign.verdicts.iter().positions(|verdict| verdict.is_failure()).collect(),
         cursor_offsets: HashMap::new(),
         violations,
     };
-    let (status_path, page_path) = (format!("/api/campaigns/{id}"), format!("/api/campaigns/{id}/verdicts"));
-    for (request, response) in history.pages.iter().filter_map(|call| call.match_success("GET", &page_path)) {
+    for Call { request, response } in index.get_pages(id) {
+        let Some(response) = response else { continue };
         checker.check_page(request, response);
+        if !response.body.progress["passed_count"].is_null() {
+            checker.check_totals(request, response.index, &response.body.progress)?;
+        }
     }
-    for call in &history.calls {
-        if let Some((request, response)) = call.match_success("GET", &status_path) {
-            checker.check_totals(request, response.index, &response.body)?;
-        } else if let Some((request, response)) = call.match_success("GET", "/api/campaigns") {
-            for status in response.body.as_array().into_iter().flatten().filter(|status| status["id"] == id) {
-                checker.check_totals(request, response.index, status)?;
-            }
+    for Call { request, response } in index.get_calls(&format!("/api/campaigns/{id}")) {
+        response.iter().try_for_each(|response| checker.check_totals(request, response.index, &response.body))?;
+    }
+    // `Trial` checks that no list is listed.
+    let listings = index.get_calls("/api/campaigns").iter().filter(|_| !result_set.has_trials());
+    for (request, response) in listings.filter_map(|call| call.match_success("GET", "/api/campaigns")) {
+        for status in list_items(&response.body).filter(|status| status["id"] == id) {
+            checker.check_totals(request, response.index, status)?;
         }
     }
     Ok(())
@@ -61,11 +66,10 @@ fn find_final_index(index: &Index, campaign: &Campaign, results: &[SeedResult]) 
 }
 
 /// Returns the index of the last receipt for campaign `id`, if that campaign was ever cancelled.
-fn find_last_resume(calls: &[Call], id: i64) -> Option<usize> {
-    let cancel_path = format!("/api/campaigns/{id}/cancel");
-    let later_calls = calls.iter().skip_while(|call| call.request.target != cancel_path);
-    let receipts = later_calls.filter_map(|call| Some(call.match_success("POST", "/api/campaigns")?.1));
-    receipts.filter(|response| response.body["submission"]["id"] == id).map(|response| response.index).max()
+fn find_last_resume(index: &Index, id: i64) -> Option<usize> {
+    let cancellation_index = index.get_cancellations(id).first()?.request.index;
+    let submissions = index.get_submissions(id).iter().filter(|(request, _)| request.index > cancellation_index);
+    submissions.map(|(_, response)| response.index).max()
 }
 
 struct ReadChecker<'a> {

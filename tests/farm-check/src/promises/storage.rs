@@ -4,6 +4,7 @@ use super::{Promise, Violations};
 use crate::index::{Acceptance, Index};
 use crate::{Call, Evidence, Name, Summary};
 use itertools::Itertools;
+use serde_json::Value;
 use std::collections::HashMap;
 
 /// The response index and the body's digest of each acknowledged upload, by path.
@@ -27,12 +28,12 @@ pub(super) fn check_objects(index: &Index, violations: &mut Violations) {
     });
     let uploads = uploads.into_group_map();
     check_save_order(index, &uploads, violations);
+    check_downloads(evidence, violations);
+    for diagnosis in evidence.diagnoses.values().flatten() {
+        check_diagnosis_objects(index, &uploads, diagnosis, violations);
+    }
     for campaign in evidence.campaigns.iter().filter(|campaign| !campaign.is_removed) {
-        let build_id = campaign.spec["build_id"].as_str().unwrap_or_default();
-        let digest = evidence.build_digests.get(build_id);
-        violations.check_promise(Promise::Replay, digest == Some(&Ok(build_id.to_owned())), || {
-            format!("the download of build {build_id} gave {digest:?}")
-        });
+        check_build(evidence, &campaign.spec, violations);
         let (canary_key, canary_results) =
             (campaign.status["canary_bundle_key"].as_str(), index.get_canary(campaign).results);
         // A campaign that ends early can do so between the two executions of its canary.
@@ -52,6 +53,71 @@ pub(super) fn check_objects(index: &Index, violations: &mut Violations) {
     }
 }
 
+/// Checks the build, the bundles and the capture of a diagnosis, and that all findings named only saved objects.
+fn check_diagnosis_objects(index: &Index, uploads: &Uploads, diagnosis: &Value, violations: &mut Violations) {
+    let (evidence, id, subject) = (index.evidence, &diagnosis["id"], &diagnosis["subject"]);
+    check_build(evidence, subject, violations);
+    let capture_path = format!("/api/diagnoses/{id}/capture");
+    let captures = evidence.history.uploads.iter().filter_map(|call| call.match_success("PUT", &capture_path));
+    let find_capture = |key: &Value| {
+        captures.clone().filter(|(_, response)| response.body == *key).min_by_key(|(_, response)| response.index)
+    };
+    for Call { request, .. } in index.get_calls(&format!("/api/diagnoses/{id}/findings")) {
+        let findings = &request.body["findings"];
+        let path = format!("/bundles/{}", findings["bundle_key"].as_str().unwrap_or_default());
+        check_upload(uploads, &path, request.index, violations);
+        let key = &findings["capture"]["key"];
+        let is_saved = key.is_null() || find_capture(key).is_some_and(|(_, response)| response.index < request.index);
+        violations.check_promise(Promise::SaveOrder, is_saved, || {
+            format!("request {} precedes every acknowledged upload of {key}", request.index)
+        });
+    }
+    if let Some(key) = diagnosis["findings"]["bundle_key"].as_str() {
+        let cause = &subject["cause"];
+        let expected = match cause["kind"].as_str() {
+            Some("nondeterminism") => vec!["exit status: 3"],
+            _ => ["exit status: 0", "matched the record"].into_iter().chain(cause["location"].as_str()).collect(),
+        };
+        check_replay(evidence, uploads, key, &[expected.into_iter().map(String::from).collect()], violations);
+    }
+    let get_digest = |key: &Value| evidence.bundle_digests.get(key.as_str()?)?.as_deref().ok();
+    let key = &diagnosis["findings"]["capture"]["key"];
+    let is_intact =
+        key.is_null() || find_capture(key).is_some_and(|(request, _)| get_digest(key) == Some(&*request.body.0));
+    violations.check_promise(Promise::Replay, is_intact, || format!("the download of {key} differs from its upload"));
+
+    // The coordinator copies the bundle of a verdict, or that of `farm upload`.
+    let failures = evidence.history.uploads.iter().map(|call| (&call.request.target, &*call.request.body.0));
+    let seed_infix = format!("-{}-", subject["seed"]);
+    let failures = failures.filter(|(target, _)| target.contains(&seed_infix)).map(|(_, digest)| digest);
+    let uploaded_failures = index.get_calls("/api/diagnoses").iter().filter_map(|call| call.request.body.as_str());
+    let key = &diagnosis["original_key"];
+    let is_intact = get_digest(key).is_some_and(|digest| failures.chain(uploaded_failures).contains(&digest));
+    violations.check_promise(Promise::Replay, is_intact, || {
+        format!("the download of {key} is no uploaded bundle of its seed")
+    });
+}
+
+/// Checks the bundles that clients and workers got during the faults.
+fn check_downloads(evidence: &Evidence, violations: &mut Violations) {
+    let uploads = evidence.history.uploads.iter().map(|call| (&call.request.target, call.request.body.0));
+    let digests = uploads.filter(|(path, _)| path.starts_with("/bundles/")).into_group_map();
+    for Call { request, response } in &evidence.history.calls {
+        let Some((response, digests)) = response.as_ref().zip(digests.get(&request.target)) else { continue };
+        violations.check_promise(Promise::Replay, digests.iter().any(|digest| response.body == **digest), || {
+            format!("response {} differs from every upload of {}", response.index, request.target)
+        });
+    }
+}
+
+fn check_build(evidence: &Evidence, spec: &Value, violations: &mut Violations) {
+    let build_id = spec["build_id"].as_str().unwrap_or_default();
+    let digest = evidence.build_digests.get(build_id);
+    violations.check_promise(Promise::Replay, digest == Some(&Ok(build_id.to_owned())), || {
+        format!("the download of build {build_id} gave {digest:?}")
+    });
+}
+
 pub(super) fn check_removals(evidence: &Evidence, violations: &mut Violations) {
     let requests = evidence.history.calls.iter().map(|call| &call.request);
     let requests = requests.filter(|request| request.target == "/api/prune").collect_vec();
@@ -64,25 +130,31 @@ pub(super) fn check_removals(evidence: &Evidence, violations: &mut Violations) {
             format!("campaign {} is missing, and no request pruned it", campaign.id)
         });
     }
+    let includes_failures = requests.iter().any(|request| request.body["keeps_failures"] == false);
+    for (id, diagnosis) in &evidence.diagnoses {
+        violations.check_promise(Promise::Retention, diagnosis.is_some() || includes_failures, || {
+            format!("diagnosis {id} is missing, and no request pruned failures")
+        });
+    }
+}
+
+fn check_upload(uploads: &Uploads, path: &str, request_index: usize, violations: &mut Violations) {
+    let is_saved = uploads.get(path).into_iter().flatten().any(|(index, _)| *index < request_index);
+    violations.check_promise(Promise::SaveOrder, is_saved, || {
+        format!("request {request_index} precedes every acknowledged upload of {path}")
+    });
 }
 
 fn check_save_order(index: &Index, uploads: &Uploads, violations: &mut Violations) {
-    let mut check_upload = |path: String, request_index: usize| {
-        let is_saved = uploads.get(&*path).into_iter().flatten().any(|(index, _)| *index < request_index);
-        violations.check_promise(Promise::SaveOrder, is_saved, || {
-            format!("request {request_index} precedes every acknowledged upload of {path}")
-        });
-    };
     for (request, _) in index.evidence.history.list_submissions() {
-        check_upload(
-            format!("/api/builds/{}", request.body["spec"]["build_id"].as_str().unwrap_or_default()),
-            request.index,
-        );
+        let path = format!("/api/builds/{}", request.body["spec"]["build_id"].as_str().unwrap_or_default());
+        check_upload(uploads, &path, request.index, violations);
     }
     let results = index.result_sets.values().flat_map(|result_set| result_set.get_all_results());
     for result in results.filter(|result| result.acceptance != Acceptance::Upload) {
         if result.get_bundle_key().is_some() || result.get_verdict().is_some_and(|verdict| verdict.is_failure()) {
-            check_upload(format!("/bundles/{}", result.get_bundle_key().unwrap_or_default()), result.send_index);
+            let path = format!("/bundles/{}", result.get_bundle_key().unwrap_or_default());
+            check_upload(uploads, &path, result.send_index, violations);
         }
     }
 }

@@ -15,10 +15,16 @@ fn every_endpoint_requires_its_right() {
     let _coordinator = farm.start_server(0, &["coordinator"]);
     for (permitted_tokens, request_lines) in [
         ("read work submit", "GET /health,GET /api/specs/1,GET /api/builds/1,GET /api/builds/1/image,GET /bundles/a"),
+        ("read work submit", "GET /api/trials/a/0,GET /api/diagnoses/1"),
         ("read submit", "GET /,GET /campaigns/1,GET /failures/a,GET /workers,GET /metrics"),
         ("read submit", "GET /campaigns/1/failures,GET /api/history/1"),
         ("read submit", "GET /api/campaigns,GET /api/campaigns/1,GET /api/campaigns/1/verdicts,GET /api/workers"),
+        ("read submit", "GET /diagnoses/1,GET /diagnoses/1/schedule.toml,GET /captures/a"),
         ("work", "POST /api/exchange,PUT /bundles/a"),
+        ("work", "PUT /api/diagnoses/1/findings,PUT /api/diagnoses/1/capture,GET /api/diagnoses/1/workers"),
+        ("work", "POST /api/diagnoses/1/trials,POST /api/diagnoses/1/campaigns/1/cancel"),
+        ("work", "GET /api/diagnoses/1/campaigns/1,GET /api/diagnoses/1/campaigns/1/verdicts"),
+        ("submit", "POST /api/trials,POST /api/campaigns/1/diagnose,POST /api/diagnoses"),
         ("submit", "PUT /api/builds/1,GET /api/builds/1/status"),
         ("submit", "POST /api/campaigns,POST /api/campaigns/1/cancel,POST /api/prune"),
     ] {

@@ -8,7 +8,7 @@ use std::fs;
 
 #[test]
 fn supervisor_restarts_killed_processes_and_none_outlives_it() {
-    let farm = Farm::new(1);
+    let farm = Farm::new(1).with_diagnosis();
     let supervisor = farm.start_server(0, &["up", "--workers=2", "--lease-duration=3s"]);
     // A file in place of the directory keeps every failure from getting its verdict.
     let blocking_path = farm.get_path(".relaysim-farm/store/failures");
@@ -95,7 +95,7 @@ fn seed_that_kills_workers_is_named_and_resumable() {
 
 #[test]
 fn worker_that_fails_every_seed_is_named_and_loses_none() {
-    let farm = Farm::new(1);
+    let farm = Farm::new(1).with_diagnosis();
     let _coordinator = farm.start_server(0, &["coordinator"]);
     let _healthy_worker = farm.start_worker("healthy", "while [ $seed != 0 ] && [ -e barrier ]; do sleep 0.1; done");
     let _broken_worker = farm.start_worker("broken", "echo disk error >&2; exit 1");

@@ -144,6 +144,12 @@ impl Farm {
         Self { directory: create_temporary_directory(), addresses, executable_path, scheme: "http", variables }
     }
 
+    /// Lets its campaigns request diagnoses, as they do outside of tests.
+    pub fn with_diagnosis(mut self) -> Self {
+        self.variables.push(("RELAYSIM_NO_DIAGNOSIS", "0".into()));
+        self
+    }
+
     pub fn get_path(&self, relative_path: &str) -> PathBuf {
         self.directory.path().join(relative_path)
     }

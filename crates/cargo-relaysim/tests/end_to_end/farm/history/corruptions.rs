@@ -84,6 +84,10 @@ const CORRUPTIONS: &[Corruption] = &[
         (0..2).for_each(|_| _ = append_result(evidence, WORKER, task, create_error()));
     }),
     (Fencing, |evidence| {
+        append_attempts(evidence, 1, create_pass());
+        list_reports(evidence).last().unwrap().batch.0.extend_from_within(..);
+    }),
+    (Fencing, |evidence| {
         append_lease(evidence, WORKER, NEW_SEED);
         append_lease(evidence, WORKER, NEW_SEED + 1).id.fencing_token -= 11;
     }),
@@ -138,6 +142,11 @@ const CORRUPTIONS: &[Corruption] = &[
         let call = append_page(evidence, evidence.campaigns[0].id, Page { is_last: true, ..Page::default() });
         call.request.target += "?selection=failures";
     }),
+    (Freshness, |evidence| {
+        let Campaign { id, verdicts, .. } = evidence.campaigns[0].clone();
+        let progress = json!({ "state": "active", "passed_count": 0, "failed_count": 0 });
+        append_page(evidence, id, Page { verdicts, progress, ..Page::default() });
+    }),
     (ClientOutput, |evidence| _ = get_lines(evidence).pop()),
     (ClientOutput, |evidence| get_lines(evidence).extend_from_within(..1)),
     (ClientOutput, |evidence| {
@@ -177,6 +186,10 @@ const CORRUPTIONS: &[Corruption] = &[
         }
     }),
     (Replay, |evidence| evidence.replay_outputs.clear()),
+    (Replay, |evidence| {
+        let request_line = format!("GET /bundles/{}", get_failure(evidence).bundle_key.unwrap());
+        append_call(evidence, &request_line, (Value::Null, "0".into()));
+    }),
     (Retention, |evidence| evidence.campaigns[0].is_removed = true),
     (Hang, append_overruling_hang),
     (Hang, |evidence| {

@@ -1,6 +1,7 @@
 //! Campaigns under faults, recorded and checked by the independent checker.
 
 mod corruptions;
+mod diagnosis_corruptions;
 mod edits;
 
 use super::fixture::{Farm, Process, REFERENCE, REFERENCE_OPTIONS, TOKEN, wait_until};
@@ -155,7 +156,8 @@ impl<'a> RecordedFarm<'a> {
         let shrink =
             Process::spawn(&mut self.farm.create_command(&["shrink", &url, "--output=a.toml", &self.farm_option]));
         wait_until(|| {
-            fs::read_to_string(self.farm.get_path("history.jsonl")).unwrap().contains("GET\",\"target\":\"/api/trials/")
+            let history = fs::read_to_string(self.farm.get_path("history.jsonl")).unwrap();
+            history.split_once(r#""target":"/api/trials""#).is_some_and(|(_, suffix)| suffix.contains("/api/trials/"))
         });
         self.workers[2].send_signal(Signal::KILL);
         shrink.wait_for_exit().assert_exit_code(0);
@@ -186,6 +188,7 @@ impl<'a> RecordedFarm<'a> {
                 REFERENCE.1.iter().map(|line| line.to_string() + "\n").collect(),
             )),
             max_replay_count: None,
+            diagnosis_timeout_seconds: 300,
             farm_url: format!("http://{}", self.farm.addresses[0]),
             nondeterministic_test: self.runner_option.as_ref().map(|_| "periodic".into()),
             faulty_workers: Vec::new(),
@@ -216,17 +219,19 @@ fn embedded_farm_passes_the_check_and_corrupted_evidence_fails_it() {
 }
 
 #[test]
-fn trials_pass_the_check_and_corrupted_trials_fail_it() {
-    let farm = Farm::new(1);
+fn trials_and_diagnoses_pass_the_check_and_corrupted_ones_fail_it() {
+    let farm = Farm::new(1).with_diagnosis();
     let mut recorded_farm = RecordedFarm::new(&farm);
     recorded_farm.inject_process_faults();
     recorded_farm.run_trials();
-    corruptions::assert_trial_corruptions_are_detected(&recorded_farm.assert_promises());
+    let evidence = recorded_farm.assert_promises();
+    corruptions::assert_trial_corruptions_are_detected(&evidence);
+    diagnosis_corruptions::assert_corruptions_are_detected(&evidence);
 }
 
 #[test]
 fn campaigns_with_an_endless_seed_and_different_options_pass_the_check() {
-    let farm = Farm::new(1);
+    let farm = Farm::new(1).with_diagnosis();
     let mut recorded_farm = RecordedFarm::new(&farm);
     for runner_option in ["--runner=false", "--runner=env"] {
         let arguments = ["farm", "worker", "--jobs=1", "--name=node", runner_option, &recorded_farm.farm_option];
@@ -280,7 +285,7 @@ fn inject_ledger_faults<'a>(farm: &'a Farm, postgresql: &PostgresqlServer) -> Re
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn farm_on_postgresql_passes_the_check() {
-    let mut farm = Farm::new(2);
+    let mut farm = Farm::new(2).with_diagnosis();
     let postgresql = start_postgresql(&mut farm);
     inject_ledger_faults(&farm, &postgresql).assert_promises();
 }
@@ -288,7 +293,7 @@ fn farm_on_postgresql_passes_the_check() {
 #[test]
 #[ignore = "needs PostgreSQL, SeaweedFS"]
 fn farm_on_postgresql_and_s3_passes_the_check() {
-    let mut farm = Farm::new(2);
+    let mut farm = Farm::new(2).with_diagnosis();
     let (postgresql, s3_server) = (start_postgresql(&mut farm), S3Server::new(&mut farm));
     let s3_process = s3_server.start_process();
     let mut recorded_farm = inject_ledger_faults(&farm, &postgresql);
