@@ -70,6 +70,9 @@ pub trait TrialExecutor: Sync {
     /// Returns the number of trials that can run at once.
     fn count_jobs(&self) -> NonZeroUsize;
 
+    /// Returns whether results come as their trials end. A search can then measure which workers are slow.
+    fn streams_results(&self) -> bool;
+
     /// Passes the result of each trial to `on_result`, in any order, until that breaks or the list is cancelled.
     fn run_trials<'a>(&'a self, list: TrialList<'_>, on_result: &mut ResultHandler<'a, '_>) -> Result<(), DebugError>;
 }
@@ -104,6 +107,10 @@ impl LocalTrialExecutor<'_> {
 impl TrialExecutor for LocalTrialExecutor<'_> {
     fn count_jobs(&self) -> NonZeroUsize {
         self.job_count
+    }
+
+    fn streams_results(&self) -> bool {
+        false
     }
 
     fn run_trials<'a>(&'a self, list: TrialList<'_>, on_result: &mut ResultHandler<'a, '_>) -> Result<(), DebugError> {

@@ -3,8 +3,9 @@
 use crate::farm_client::trials::FarmTrialExecutor;
 use relaysim_campaign::{CampaignError, DiagnosisHandler, DiagnosisId, DiagnosisUpdate, format_error};
 use relaysim_debug::{
-    CausalityOptions, DebugError, FailureCapture, Recommendation, ShrinkOptions, ShrinkResult, TraceSource,
-    capture_failure, collect_window_entries, explain_failure, measure_causality, recommend_schedule, shrink_failure,
+    CausalityOptions, DebugError, FailureCapture, FailureRate, Recommendation, ShrinkOptions, ShrinkResult,
+    TraceSource, capture_failure, collect_window_entries, explain_failure, measure_causality, recommend_schedule,
+    shrink_failure,
 };
 use relaysim_farm::FarmClient;
 use relaysim_format::{Bundle, Capture};
@@ -19,6 +20,8 @@ use tokio_util::sync::CancellationToken;
 
 /// The searches end by themselves, but their trials can wait for the workers of a whole night.
 const SEARCH_TIMEOUT: Duration = Duration::from_hours(12);
+/// The page needs no larger schedule if this many passes of the smallest one show a fix, as a regression test has.
+const MAX_REQUIRED_PASS_COUNT: u64 = crate::shrink::REGRESSION_SEED_COUNT;
 /// The least time between two reports of a smaller failure.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -62,11 +65,15 @@ impl Job<'_> {
         let findings = Findings { failure_rate, notes, ..self.save_bundle(bundle)? };
         let mut update = DiagnosisUpdate { findings, explanation: None, is_complete: false };
         self.save_update(&update)?;
-        // The rates of larger schedules can need runs as long as the test, and the page does not wait for them.
+        // The rates of larger schedules can need runs as long as the test, so the other parts do not wait for them.
+        let pass_count = failure_rate.and_then(FailureRate::count_required_passes);
+        let result = result.as_ref().filter(|_| pass_count.is_none_or(|count| count > MAX_REQUIRED_PASS_COUNT));
         let reliability = std::thread::scope(|scope| {
             let original = &original;
-            let recommend = |result| scope.spawn(move || recommend_schedule(&self.executor, original, result));
-            let thread = result.as_ref().map(recommend);
+            let recommend = move |result| {
+                self.time_phase("larger schedule", || recommend_schedule(&self.executor, original, result))
+            };
+            let thread = result.map(|result| scope.spawn(move || recommend(result)));
             self.analyze_failure(bundle, &mut update)?;
             self.save_update(&update)?;
             thread.map(join_thread).transpose()
@@ -82,21 +89,24 @@ impl Job<'_> {
         let Findings { notes, decisive_window, capture, .. } = &mut update.findings;
         // The branches run on other workers. This one has at most one replay at a time, because of its memory.
         let (causality, explanation) = std::thread::scope(|scope| {
-            let thread = scope.spawn(|| self.explain_failure(bundle));
-            (self.measure_causality(bundle), join_thread(thread))
+            let thread = scope.spawn(|| self.time_phase("explanation", || self.explain_failure(bundle)));
+            (self.time_phase("branches", || self.measure_causality(bundle)), join_thread(thread))
         });
         let Some((mut explanation, log_settings)) = note_error(explanation, "There is no explanation", notes)? else {
             return Ok(());
         };
         let causality = causality.and_then(|mut causality| {
             let source = TraceSource::Replay(self.executable.clone());
-            collect_window_entries(&source, bundle, &mut causality, &explanation.hosts, &log_settings, None)?;
+            self.time_phase("window entries", || {
+                collect_window_entries(&source, bundle, &mut causality, &explanation.hosts, &log_settings, None)
+            })?;
             Ok(causality)
         });
         explanation.causality = note_error(causality, "There is no decisive window", notes)?;
         let window = explanation.causality.as_ref().and_then(|causality| causality.decisive_window.as_ref());
         *decisive_window = window.map(|window| TimeWindow { start_ns: window.start_ns, end_ns: window.end_ns });
-        match note_error(self.save_capture(bundle, &explanation), "There is no capture", notes)? {
+        let result = self.time_phase("capture", || self.save_capture(bundle, &explanation));
+        match note_error(result, "There is no capture", notes)? {
             Some(None) => notes.push("There is no capture: even a short part is too large".into()),
             result => *capture = result.flatten(),
         }
@@ -120,7 +130,21 @@ impl Job<'_> {
             }
             Ok(())
         };
-        shrink_failure(self.executable, &self.executor, original, options, &save_progress)
+        let result = shrink_failure(self.executable, &self.executor, original, options, &save_progress)?;
+        for (phase, time) in ["removal", "weakening", "failure rate"].into_iter().zip(result.phase_times) {
+            self.log_phase(phase, time);
+        }
+        Ok(result)
+    }
+
+    fn time_phase<T>(&self, phase: &str, operation: impl FnOnce() -> T) -> T {
+        let (start_time, result) = (Instant::now(), operation());
+        self.log_phase(phase, start_time.elapsed());
+        result
+    }
+
+    fn log_phase(&self, phase: &str, time: Duration) {
+        tracing::info!("diagnosis {}: {phase} took {time:.2?}", self.id.0);
     }
 
     /// Also returns the log settings with which the run is unchanged.

@@ -135,6 +135,10 @@ impl TrialExecutor for FarmTrialExecutor {
         NonZeroUsize::new(core_count).unwrap_or(NonZeroUsize::MIN).min(self.max_job_count)
     }
 
+    fn streams_results(&self) -> bool {
+        true
+    }
+
     fn run_trials<'a>(&'a self, list: TrialList<'_>, on_result: &mut ResultHandler<'a, '_>) -> Result<(), DebugError> {
         if list.trials.is_empty() {
             return Ok(());

@@ -2,7 +2,7 @@
 //!
 //! Rounds of planned trials first remove most faults. Each later step lists candidate schedules, tries each with several
 //! seeds, and adopts the first trial in list order that fails with the original cause. The search is a deterministic
-//! function of the job count and of the sequence of results.
+//! function of the job count and of the sequence of results. On a farm, their times also decide when a round ends.
 
 mod candidate;
 mod inference;
@@ -10,6 +10,7 @@ mod planner;
 mod ranking;
 mod regression;
 mod removal;
+mod stragglers;
 mod subsets;
 mod trial;
 
@@ -33,6 +34,8 @@ const MAX_FINE_FAULT_COUNT: usize = 8;
 const MAX_LISTED_FAULT_COUNT: usize = 64;
 /// With fewer jobs, random weakenings of all faults take longer than steps of one fault.
 const MIN_WIDE_JOB_COUNT: usize = 48;
+/// Up to this number of faults, the removals of a wide weakening replace the planned rounds.
+const MAX_UNPLANNED_FAULT_COUNT: usize = 3;
 /// Weakening ends after a round whose divisors have a product below two to this power.
 const MIN_ROUND_EXPONENT: u32 = 3;
 
@@ -60,7 +63,9 @@ pub struct ShrinkResult {
     pub is_confirmed: bool,
     /// How often its schedule gives the same cause with new seeds.
     pub failure_rate: FailureRate,
-    /// The same for slightly larger schedules of the search.
+    /// The wall time of removing faults, of weakening them, and of measuring the failure rate.
+    pub phase_times: [Duration; 3],
+    /// The failure rates of slightly larger schedules of the search.
     earlier_rates: Vec<(FaultSchedule, FailureRate)>,
     context: SearchContext,
 }
@@ -92,13 +97,24 @@ pub fn shrink_failure(
     let mut smallest = original.clone();
     smallest.spec.schedule = Some(original.summary.schedule.clone());
     on_progress(&smallest)?;
-    let mut shrinker =
-        Shrinker { trials, original, options, on_progress, smallest, earlier: Vec::new(), rejected: Vec::new() };
-    removal::remove_fault_groups(&mut shrinker)?;
-    // The last planned round and each round of the wide weakening try these candidates too.
-    if !options.weakens_faults || shrinker.trials.count_jobs().get() < MIN_WIDE_JOB_COUNT {
+    let mut shrinker = Shrinker {
+        trials,
+        original,
+        options,
+        on_progress,
+        max_reported_fault_count: usize::MAX,
+        smallest,
+        earlier: Vec::new(),
+        rejected: Vec::new(),
+    };
+    // The last planned round and each round of the wide weakening try to remove each single fault.
+    let has_wide_weakening = options.weakens_faults && shrinker.trials.count_jobs().get() >= MIN_WIDE_JOB_COUNT;
+    removal::remove_fault_groups(&mut shrinker, if has_wide_weakening { MAX_UNPLANNED_FAULT_COUNT } else { 2 })?;
+    // A failure can precede most faults of its schedule.
+    if !has_wide_weakening || shrinker.count_faults() > MAX_LISTED_FAULT_COUNT {
         shrinker.remove_single_faults()?;
     }
+    let removal_time = context.start_time.elapsed();
     let unweakened_index = shrinker.earlier.len();
     if options.weakens_faults && shrinker.count_faults() <= MAX_LISTED_FAULT_COUNT {
         match shrinker.trials.count_jobs().get() {
@@ -107,15 +123,40 @@ pub fn shrink_failure(
         }
     }
     let is_timed_out = shrinker.trials.is_timed_out();
+    let weakening_time = context.start_time.elapsed() - removal_time;
     shrinker.trials.start_measurements();
-    // The measurements can last until the timeout, so they follow the confirmation.
-    let (mut is_confirmed, hash) = (shrinker.confirm_failure(executable)?, shrinker.smallest.summary.trace_hash);
-    let (failure_rate, earlier_rates) = regression::undo_last_steps(&mut shrinker, unweakened_index)?;
-    if shrinker.smallest.summary.trace_hash != hash {
-        is_confirmed = shrinker.confirm_failure(executable)?;
+    let (bundle, cancellation) = (shrinker.smallest.clone(), shrinker.trials.add_deadline(&Cancellation::new()));
+    let (rates, confirmation) = std::thread::scope(|scope| {
+        let thread = scope.spawn(|| confirm_failure(executable, &bundle, &cancellation));
+        (regression::undo_last_steps(&mut shrinker, unweakened_index), thread.join())
+    });
+    let ((failure_rate, earlier_rates), mut is_confirmed) =
+        (rates?, confirmation.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
+    if shrinker.smallest.summary.trace_hash != bundle.summary.trace_hash {
+        is_confirmed = confirm_failure(executable, &shrinker.smallest, &cancellation)?;
     }
+    let phase_times = [removal_time, weakening_time, context.start_time.elapsed() - removal_time - weakening_time];
     let (run_count, bundle) = (shrinker.trials.count_runs(), shrinker.smallest);
-    Ok(ShrinkResult { bundle, run_count, is_timed_out, is_confirmed, failure_rate, earlier_rates, context })
+    Ok(ShrinkResult {
+        bundle,
+        run_count,
+        is_timed_out,
+        is_confirmed,
+        failure_rate,
+        phase_times,
+        earlier_rates,
+        context,
+    })
+}
+
+/// Replays `bundle`. Returns false if `cancellation` is set first.
+fn confirm_failure(executable: &Executable, bundle: &Bundle, cancellation: &Cancellation) -> Result<bool, DebugError> {
+    let request = create_replay_request(executable, bundle, cancellation);
+    let request = request.map(|request| RunRequest { spec: bundle.spec.clone(), ..request });
+    match request.and_then(|request| executable.execute(&request, cancellation)) {
+        Err(AttemptError::Cancelled) => Ok(false),
+        execution => verify_execution(&bundle.summary, &execution?).map(|()| true),
+    }
 }
 
 struct Shrinker<'a> {
@@ -123,6 +164,8 @@ struct Shrinker<'a> {
     original: &'a Bundle,
     options: ShrinkOptions,
     on_progress: &'a (dyn Fn(&Bundle) -> Result<(), DebugError> + Sync),
+    /// A repeated search reports only failures that improve on the earlier searches.
+    max_reported_fault_count: usize,
     smallest: Bundle,
     /// The failures that `smallest` has replaced, oldest first, if they have few faults.
     earlier: Vec<Bundle>,
@@ -181,22 +224,20 @@ impl Shrinker<'_> {
         Ok(())
     }
 
-    /// Replays the smallest failure. Returns false if the timeout passes first.
-    fn confirm_failure(&self, executable: &Executable) -> Result<bool, DebugError> {
-        let (bundle, cancellation) = (&self.smallest, self.trials.add_deadline(&Cancellation::new()));
-        let request = create_replay_request(executable, bundle, &cancellation);
-        let request = request.map(|request| RunRequest { spec: bundle.spec.clone(), ..request });
-        match request.and_then(|request| executable.execute(&request, &cancellation)) {
-            Err(AttemptError::Cancelled) => Ok(false),
-            execution => verify_execution(&bundle.summary, &execution?).map(|()| true),
+    fn report_failure(&self, bundle: &Bundle) -> Result<(), DebugError> {
+        if bundle.summary.schedule.faults.len() > self.max_reported_fault_count {
+            return Ok(());
         }
+        (self.on_progress)(bundle)
+    }
+
+    fn replace_smallest(&mut self, bundle: Bundle) {
+        let previous = std::mem::replace(&mut self.smallest, bundle);
+        self.earlier.extend((previous.summary.schedule.faults.len() <= MAX_LISTED_FAULT_COUNT).then_some(previous));
     }
 
     fn adopt_failure(&mut self, bundle: Bundle) -> Result<(), DebugError> {
-        (self.on_progress)(&bundle)?;
-        let previous = std::mem::replace(&mut self.smallest, bundle);
-        self.earlier.extend((previous.summary.schedule.faults.len() <= MAX_LISTED_FAULT_COUNT).then_some(previous));
-        Ok(())
+        self.report_failure(&bundle).map(|()| self.replace_smallest(bundle))
     }
 
     /// Returns whether one of the candidates that derive from the smallest failure has replaced it.

@@ -28,6 +28,8 @@ pub(super) struct PlanSettings {
     pub chunk_count: usize,
     /// Whether to search for the last necessary fault too.
     pub includes_prefixes: bool,
+    /// The number of earlier searches from the same failure, whose random choices this one must not repeat.
+    pub search_index: u64,
 }
 
 pub(super) struct PlannedTrial {
@@ -84,7 +86,7 @@ pub(super) fn plan_round(
     settings @ PlanSettings { job_count, .. }: PlanSettings,
     get_cost: impl Fn(&Selection) -> Option<f64>,
 ) -> Vec<PlannedTrial> {
-    let mut rng = fastrand::Rng::with_seed(history.len() as u64);
+    let mut rng = fastrand::Rng::with_seed(settings.search_index << 32 | history.len() as u64);
     let draw_count = 4 * HYPOTHESIS_COUNT + 64 * history.len().min(1024);
     let hypotheses = draw_hypotheses(groups, history, [2 * HYPOTHESIS_COUNT, draw_count], &mut rng);
     // A subset would seem too likely to the hypotheses from which it was built.
@@ -203,7 +205,8 @@ mod tests {
                 return round_count;
             }
             summary.schedule.faults = faults.iter().copied().map(create_fault).collect();
-            let settings = PlanSettings { job_count, chunk_count: 16, includes_prefixes: job_count > 1 };
+            let settings =
+                PlanSettings { job_count, chunk_count: 16, includes_prefixes: job_count > 1, search_index: 0 };
             let get_cost = |selection: &Selection| (selection.variation.is_exact()).then_some(1.0);
             let old_length = history.len();
             for PlannedTrial { selection, .. } in

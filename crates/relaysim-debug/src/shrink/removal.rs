@@ -4,16 +4,15 @@ use super::candidate::{self, Candidate};
 use super::inference::{Observation, Selection, Variation};
 use super::planner::{MAX_JOB_COUNT, PlanSettings, PlannedTrial, plan_round};
 use super::ranking::{FaultGroups, list_started_faults};
-use super::trial::count_stragglers;
-use super::{MAX_FINE_FAULT_COUNT, Shrinker};
-use crate::cutoff::{estimate_cost, estimate_end_times, get_cutoff};
-use crate::{BundleLoader, DebugError};
-use fixedbitset::FixedBitSet;
+use super::{MAX_FINE_FAULT_COUNT, MAX_LISTED_FAULT_COUNT, Shrinker};
+use crate::DebugError;
+use crate::cutoff::{estimate_cost, get_cutoff};
 use itertools::Itertools;
 use relaysim_format::{Bundle, Outcome};
+use std::mem::{replace, take};
 use std::num::NonZeroUsize;
 use std::ops::ControlFlow;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// The cost in runs that can be spent without progress before prefixes are tried.
 const PREFIX_COST: f64 = 2.0;
@@ -25,21 +24,46 @@ const STAGE_COST: f64 = 40.0;
 const MAX_STAGE_FACTOR: f64 = 8.0;
 /// After a failure, a round awaits the running trials that end within this fraction of that one's cost.
 const GRACE_FRACTION: f64 = 0.25;
+const MAX_SEARCH_COUNT: u64 = 3;
 
-/// Shrinks the failure of `shrinker` until it has two started faults, or no planned trial reproduces it.
-pub(super) fn remove_fault_groups(shrinker: &mut Shrinker<'_>) -> Result<(), DebugError> {
+/// Shrinks the failure of `shrinker` until it has `min_fault_count` started faults, or no planned trial reproduces it.
+///
+/// A search can adopt a failure that needs an exact interleaving of many faults, although others need few. So one that
+/// ends with many faults starts again from the original, with other random choices.
+pub(super) fn remove_fault_groups(shrinker: &mut Shrinker<'_>, min_fault_count: usize) -> Result<(), DebugError> {
+    let original = shrinker.smallest.clone();
+    run_search(shrinker, min_fault_count, 0)?;
+    for search_index in 1..MAX_SEARCH_COUNT {
+        if list_started_faults(&original.summary).len() <= MAX_LISTED_FAULT_COUNT
+            || list_started_faults(&shrinker.smallest.summary).len() <= MAX_FINE_FAULT_COUNT
+        {
+            break;
+        }
+        shrinker.max_reported_fault_count = shrinker.count_faults() - 1;
+        let previous = (replace(&mut shrinker.smallest, original.clone()), take(&mut shrinker.earlier));
+        run_search(shrinker, min_fault_count, search_index)?;
+        if shrinker.count_faults() > replace(&mut shrinker.max_reported_fault_count, usize::MAX) {
+            (shrinker.smallest, shrinker.earlier) = previous;
+            // The search can have reported a failure with fewer faults and a longer run than its result.
+            shrinker.report_failure(&shrinker.smallest)?;
+        }
+    }
+    Ok(())
+}
+
+fn run_search(shrinker: &mut Shrinker<'_>, min_fault_count: usize, search_index: u64) -> Result<(), DebugError> {
     // Its faults are positions among the started ones of the smallest failure.
     let mut history = Vec::new();
-    let (mut stage_index, mut stage_cost) = (0, 0.0);
+    let (mut stage_index, mut stage_cost, mut stalled_fault_count) = (0, 0.0, 0);
     while let Some(&chunk_count) = CHUNK_COUNTS.get(stage_index) {
         let summary = &shrinker.smallest.summary;
         let (indices, groups) = (list_started_faults(summary), FaultGroups::from_summary(summary));
-        if indices.len() <= 2 || shrinker.trials.is_timed_out() {
+        if indices.len() <= min_fault_count || shrinker.trials.is_timed_out() {
             break;
         }
         let job_count = shrinker.trials.count_jobs().min(NonZeroUsize::new(MAX_JOB_COUNT).expect("it is positive"));
         let includes_prefixes = stage_index > 0 || stage_cost + (job_count.get() - 1) as f64 >= PREFIX_COST;
-        let settings = PlanSettings { job_count: job_count.get(), chunk_count, includes_prefixes };
+        let settings = PlanSettings { job_count: job_count.get(), chunk_count, includes_prefixes, search_index };
         let get_cost = |selection: &Selection| candidate::estimate_relative_cost(summary, &indices, selection);
         let trials = plan_round(&groups, &history, settings, get_cost);
 
@@ -49,12 +73,14 @@ pub(super) fn remove_fault_groups(shrinker: &mut Shrinker<'_>) -> Result<(), Deb
         if let Some((selection, bundle)) = best {
             rebase_history(&mut history, selection, &indices, &bundle);
             stage_cost = if selection.variation == Variation::Prefix { stage_cost } else { 0.0 };
-            shrinker.adopt_failure(bundle)?;
+            // A much smaller failure gets all stages again.
+            stage_index = if 2 * selection.faults.count_ones(..) <= stalled_fault_count { 0 } else { stage_index };
+            shrinker.replace_smallest(bundle);
         } else if trials.is_empty() || stage_cost >= compute_stage_cost(shrinker, indices.len(), job_count) {
             if chunk_count >= indices.len() {
                 break;
             }
-            (stage_index, stage_cost) = (stage_index + 1, 0.0);
+            (stage_index, stage_cost, stalled_fault_count) = (stage_index + 1, 0.0, indices.len());
         }
     }
     Ok(())
@@ -74,7 +100,7 @@ fn estimate_run_cost(failure_time_ns: u64) -> f64 {
     estimate_cost(get_cutoff(Duration::from_nanos(failure_time_ns))).as_secs_f64()
 }
 
-/// Returns the best failure of `trials`, and adds their results to `history`. `indices` has the started faults.
+/// Returns and reports the best failure of `trials`, and adds their results to `history`. `indices` has the started faults.
 fn run_round<'a>(
     shrinker: &Shrinker<'_>,
     indices: &[usize],
@@ -88,33 +114,28 @@ fn run_round<'a>(
         (candidate, spec.seed.wrapping_add(offset.into()))
     }));
     let costs = Vec::from_iter(attempts.iter().map(|(Candidate { cutoff, .. }, _)| estimate_cost(*cutoff)));
-    let end_times = estimate_end_times(attempts.iter().map(|(candidate, _)| candidate.cutoff), job_count);
-    let (mut awaited, mut ended) = (FixedBitSet::with_capacity(trials.len()), FixedBitSet::with_capacity(trials.len()));
-    awaited.insert_range(..);
-    let mut best: Option<((f64, usize), BundleLoader<'_>)> = None;
+    let mut progress = shrinker.trials.start_round(&attempts, job_count);
+    let end_times = progress.get_end_times().to_vec();
+    let (mut best, mut result) = (None::<((f64, usize), Bundle)>, Ok(()));
     shrinker.trials.run_trials(attempts, |index, failure| {
         history.push(Observation { selection: trials[index].selection.clone(), has_failure: failure.is_some() });
-        ended.insert(index);
+        progress.add_result(index, Instant::now());
         if let Some((outcome, load_bundle)) = failure {
             if best.is_none() {
                 let end_time = end_times[index] + costs[index].mul_f64(GRACE_FRACTION);
-                let is_awaited =
-                    |other: usize| end_times[other] - costs[other] < end_times[index] && end_times[other] <= end_time;
-                (0..trials.len()).for_each(|other| awaited.set(other, is_awaited(other)));
+                progress.retain_trials(|other| {
+                    end_times[other] - costs[other] < end_times[index] && end_times[other] <= end_time
+                });
             }
             let key = (measure_size(&outcome), index);
             if best.as_ref().is_none_or(|(best_key, _)| key < *best_key) {
-                best = Some((key, load_bundle));
+                // The download and the report overlap the other trials.
+                result = load_bundle().and_then(|bundle| shrinker.report_failure(&best.insert((key, bundle)).1));
             }
         }
-        let straggler_count = count_stragglers(awaited.count_ones(..).min(job_count.get()));
-        if awaited.difference_count(&ended) <= straggler_count {
-            ControlFlow::Break(())
-        } else {
-            ControlFlow::Continue(())
-        }
+        if result.is_err() || progress.is_complete() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     })?;
-    best.map(|((_, index), load_bundle)| Ok((&trials[index].selection, load_bundle()?))).transpose()
+    result.map(|()| best.map(|((_, index), bundle)| (&trials[index].selection, bundle)))
 }
 
 /// Returns the product of the started faults and the cost of a run, which the search minimizes.

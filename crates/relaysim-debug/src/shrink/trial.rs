@@ -2,14 +2,15 @@
 
 use super::FailureRate;
 use super::candidate::Candidate;
-use crate::cutoff::{estimate_cost, get_cutoff};
+use super::stragglers::RoundProgress;
+use crate::cutoff::{estimate_cost, estimate_end_times, get_cutoff};
 use crate::{BundleLoader, DebugError, TrialExecutor, TrialList, TrialResult, TrialTarget};
 use itertools::Itertools;
 use relaysim_format::{Bundle, FaultSchedule, Outcome, RunSummary};
 use relaysim_report::CauseKey;
 use relaysim_runner::{Cancellation, Trial};
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
@@ -21,11 +22,6 @@ const RATE_EVENT_COUNT: f64 = 400e6;
 const RATE_SEED_COUNT_LIMITS: (u64, u64) = (4, 100);
 /// Exceeds the distance by which the search can move from the original seed.
 const NEW_SEED_OFFSET: u64 = 1 << 32;
-
-/// Returns how many of `count` concurrent trials a round need not await, so that slow or lost workers do not delay it.
-pub(super) fn count_stragglers(count: usize) -> usize {
-    count / 10
-}
 
 pub(super) fn get_cause(summary: &RunSummary) -> Option<CauseKey> {
     summary.get_failure().map(CauseKey::from_failure)
@@ -73,21 +69,26 @@ impl<'a> TrialRunner<'a> {
         self.executor.count_jobs()
     }
 
+    /// Returns the progress of `attempts`, which start now.
+    pub(super) fn start_round(&self, attempts: &[(Candidate, u64)], job_count: NonZeroUsize) -> RoundProgress {
+        let end_times = estimate_end_times(attempts.iter().map(|(candidate, _)| candidate.cutoff), job_count);
+        RoundProgress::new(end_times, job_count.get(), self.executor.streams_results().then(Instant::now))
+    }
+
     /// Returns the index and the bundle of the first pair of a candidate and a seed that fails with the original cause.
     /// Once one has failed, stragglers are skipped.
     pub(super) fn find_first_failure(
         &self,
         attempts: Vec<(Candidate, u64)>,
     ) -> Result<Option<(usize, Bundle)>, DebugError> {
-        let (mut pending_indexes, mut failures) = (BTreeSet::from_iter(0..attempts.len()), BTreeMap::new());
-        let straggler_count = count_stragglers(attempts.len().min(self.count_jobs().get()));
+        let (mut progress, mut failures) = (self.start_round(&attempts, self.count_jobs()), BTreeMap::new());
         self.run_trials(attempts, |index, failure| {
-            pending_indexes.remove(&index);
+            progress.add_result(index, Instant::now());
             failures.extend(failure.map(|(_, load_bundle)| (index, load_bundle)));
             let is_decided = failures
                 .keys()
                 .next()
-                .is_some_and(|index| pending_indexes.first() > Some(index) || pending_indexes.len() <= straggler_count);
+                .is_some_and(|&index| (0..index).all(|other| progress.has_result(other)) || progress.is_complete());
             if is_decided { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })?;
         failures.pop_first().map(|(index, load_bundle)| Ok((index, load_bundle()?))).transpose()

@@ -11,6 +11,10 @@ use itertools::{Itertools, izip};
 use std::time::Duration;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Each round of a search waits for the polls of the idle workers.
+const MIN_TRIAL_POLL_INTERVAL: Duration = Duration::from_millis(40);
+/// The time after a list of trials within which its search usually submits the next.
+const TRIAL_PLANNING_TIME_MS: i64 = 2000;
 /// Limits the polls of all idle workers together to 1,000 per second.
 const POLL_INTERVAL_PER_WORKER: Duration = Duration::from_millis(1);
 const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -38,6 +42,9 @@ impl Scheduler {
         self.abort_campaigns_without_workers();
         self.finish_campaigns();
         let mut shares = self.compute_shares();
+        if shares.shares.iter().any(|share| self.get_set(share.set_id).options.has_trials()) {
+            self.last_trial_time_ms = Some(self.state.clock.now_ms);
+        }
         self.revoke_slow_duplicates(&shares);
         let mut new_requests = requests.iter().zip(&kinds).filter(|(_, kind)| **kind == RequestKind::New).collect_vec();
         for work in [Work::Waiting, Work::Overdue, Work::Duplicates] {
@@ -53,7 +60,10 @@ impl Scheduler {
 
     pub(super) fn set_intervals(&self, response: &mut ExchangeResponse, live_worker_count: u32) {
         response.lease_duration = self.policy.lease_duration;
-        response.poll_interval = MIN_POLL_INTERVAL.max(POLL_INTERVAL_PER_WORKER * live_worker_count);
+        let expects_trials =
+            self.last_trial_time_ms.is_some_and(|time_ms| self.state.clock.now_ms < time_ms + TRIAL_PLANNING_TIME_MS);
+        let min_poll_interval = if expects_trials { MIN_TRIAL_POLL_INTERVAL } else { MIN_POLL_INTERVAL };
+        response.poll_interval = min_poll_interval.max(POLL_INTERVAL_PER_WORKER * live_worker_count);
         response.batch_interval = MIN_BATCH_INTERVAL.max(BATCH_INTERVAL_PER_WORKER * live_worker_count);
     }
 

@@ -125,6 +125,8 @@ pub struct Scheduler {
     late_executions: BTreeMap<ResultSetId, BTreeMap<u64, Vec<Execution>>>,
     /// Whether the live workers differ in their `host_id`. Each grant computes it.
     has_several_hosts: bool,
+    /// The time of the last grant during which a list of trials was active.
+    last_trial_time_ms: Option<i64>,
 }
 
 impl Scheduler {
@@ -132,7 +134,16 @@ impl Scheduler {
     pub fn new(policy: LeasePolicy, random_seed: u64) -> Self {
         let (state, stored_clock, effects, late_executions, has_several_hosts) = Default::default();
         let random = fastrand::Rng::with_seed(random_seed);
-        Self { state, stored_clock, policy, random, effects, late_executions, has_several_hosts }
+        Self {
+            state,
+            stored_clock,
+            policy,
+            random,
+            effects,
+            late_executions,
+            has_several_hosts,
+            last_trial_time_ms: None,
+        }
     }
 
     /// Replaces the policy.
