@@ -3,8 +3,10 @@
 use crate::errors::deny_call;
 use libc::*;
 use relaysim_core::net::{Datagram, DescriptorSettings, SendOptions};
+use relaysim_core::time::get_wall_clock_ns;
 use std::io;
 use std::net::IpAddr;
+use std::time::Duration;
 
 /// The control messages of `header` must be well-formed.
 pub unsafe fn read_send_options(header: &msghdr) -> io::Result<SendOptions> {
@@ -40,6 +42,14 @@ pub unsafe fn read_send_options(header: &msghdr) -> io::Result<SendOptions> {
 /// Appends the message of `SO_RXQ_OVFL` to `header`, whose control buffer must be writable for `capacity` bytes.
 pub unsafe fn write_drop_count(header: &mut msghdr, count: u32, capacity: usize) {
     ControlWriter { capacity, header }.append_message(SOL_SOCKET, SO_RXQ_OVFL, count);
+}
+
+/// As [`write_drop_count`], for the message of `option`, which is `SO_TIMESTAMP` or `SO_TIMESTAMPNS`.
+pub unsafe fn write_timestamp(header: &mut msghdr, option: c_int, datagram: Datagram<'_>, capacity: usize) {
+    let time = Duration::from_nanos(get_wall_clock_ns().saturating_sub(datagram.queued_ns));
+    let fraction = if option == SO_TIMESTAMP { time.subsec_micros() } else { time.subsec_nanos() };
+    // `timeval` and `timespec` both have this layout.
+    ControlWriter { capacity, header }.append_message(SOL_SOCKET, option, [time.as_secs(), fraction.into()]);
 }
 
 /// As [`write_drop_count`], for the other messages that `settings` request.

@@ -202,6 +202,10 @@ fn set_network_option(socket: &Socket, key: OptionKey, value: &[u8]) -> io::Resu
             udp_socket.count_drops()?;
             socket.with_settings(|settings| settings.reports_drop_count = is_enabled);
         }
+        (Socket::Udp(_), (SOL_SOCKET, SO_TIMESTAMP | SO_TIMESTAMPNS), _) => {
+            let option = if integer? == 0 { 0 } else { key.1 as u8 };
+            socket.with_settings(|settings| settings.timestamp_option = option);
+        }
         // Only the queueing disciplines fq and etf apply these two to datagrams, and neither is Linux's default.
         (Socket::Udp(_), (SOL_SOCKET, SO_MAX_PACING_RATE), _) => {
             let rate = read_field(value, 0).map(u64::from_ne_bytes).or(integer.map(u64::from))?;
@@ -335,6 +339,9 @@ fn get_network_option(socket: &Socket, key: OptionKey) -> io::Result<Option<Vec<
         }
         (Socket::Udp(_), (SOL_SOCKET, SO_RXQ_OVFL), _) => {
             socket.with_settings(|settings| settings.reports_drop_count).into()
+        }
+        (Socket::Udp(_), (SOL_SOCKET, SO_TIMESTAMP | SO_TIMESTAMPNS), _) => {
+            socket.with_settings(|settings| c_int::from(settings.timestamp_option) == key.1).into()
         }
         (Socket::Udp(_), (SOL_SOCKET, SO_MAX_PACING_RATE | SO_TXTIME), _) => {
             let default_value = || vec![if key.1 == SO_TXTIME { 0 } else { u8::MAX }; 8];

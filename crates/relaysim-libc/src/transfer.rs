@@ -1,7 +1,7 @@
 //! The functions that send and receive. All of them are forms of `sendmsg` and `recvmsg`.
 
 use crate::address::{read_address, write_address};
-use crate::control::{read_send_options, write_control_messages, write_drop_count};
+use crate::control::{read_send_options, write_control_messages, write_drop_count, write_timestamp};
 use crate::descriptor::{Direction, Target, with_target};
 use crate::errors::deny_call;
 use crate::memory::{borrow_input, write_output};
@@ -289,13 +289,16 @@ unsafe fn try_receive_message(
             // SAFETY: the caller guarantees the address buffer and the control buffer.
             unsafe {
                 write_address(datagram.source, header.msg_name.cast(), &mut header.msg_namelen);
-                let reports_drops = socket.with_settings(|settings| {
-                    write_control_messages(header, datagram, settings, control_capacity);
-                    settings.reports_drop_count
-                });
+                let (timestamp_option, reports_drops) =
+                    socket.with_settings(|settings| (settings.timestamp_option, settings.reports_drop_count));
+                // This is the order of Linux.
+                if timestamp_option != 0 {
+                    write_timestamp(header, timestamp_option.into(), datagram, control_capacity);
+                }
                 if reports_drops && let count @ 1.. = udp_socket.take_drop_count()? {
                     write_drop_count(header, count, control_capacity);
                 }
+                socket.with_settings(|settings| write_control_messages(header, datagram, settings, control_capacity));
             }
         }
         Target::Local(local) => {

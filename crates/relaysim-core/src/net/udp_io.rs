@@ -124,7 +124,8 @@ impl UdpSocket {
     ) -> io::Result<T> {
         self.with_open_socket(|world| {
             let copy = |datagram: Datagram<'_>| (datagram.payload.len(), copy(datagram));
-            let (length, output) = world.network.read_udp_datagram(&mut world.executor, self.id, mode, copy)?;
+            let now_ns = world.timeline.clock.now_ns();
+            let (length, output) = world.network.read_udp_datagram(&mut world.executor, self.id, mode, now_ns, copy)?;
             world.charge_packet_cost(length);
             Ok(output)
         })?

@@ -86,6 +86,8 @@ pub struct DescriptorSettings {
     pub reports_traffic_class: [bool; 2],
     /// Whether `SO_RXQ_OVFL` is on.
     pub reports_drop_count: bool,
+    /// `SO_TIMESTAMP` or `SO_TIMESTAMPNS` if that is on, or else 0.
+    pub timestamp_option: u8,
     /// The name that `SO_BINDTODEVICE` has set.
     pub device: Option<Vec<u8>>,
     /// The values of options that the network does not interpret, by level and name.

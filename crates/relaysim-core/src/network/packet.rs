@@ -83,6 +83,7 @@ pub(super) enum PayloadStorage {
 #[derive(Clone, Copy)]
 pub(crate) struct PacketHeader {
     pub(super) origin: Origin,
+    /// In the queue of a UDP socket, it is replaced by [`Self::get_arrival_ns`].
     pub(super) send_moment: Moment,
     pub(super) scheduled_ns: u64,
     pub(super) source_address: AddressId,
@@ -136,6 +137,12 @@ impl PacketHeader {
     #[inline(always)]
     pub(super) fn get_send_index(&self) -> u64 {
         self.origin.get_send_index()
+    }
+
+    /// Returns the virtual time that [`Packet::set_arrival_time`] has stored.
+    #[inline(always)]
+    pub(super) fn get_arrival_ns(&self) -> u64 {
+        self.send_moment.0
     }
 
     #[inline]
@@ -409,6 +416,12 @@ impl Packet {
     unsafe fn get_header_mut(&mut self) -> &mut PacketHeader {
         // SAFETY: only `self` can read the header.
         unsafe { self.0.as_mut() }
+    }
+
+    #[inline(always)]
+    pub(super) fn set_arrival_time(&mut self, arrival_ns: u64) {
+        // SAFETY: the field does not describe the allocation.
+        unsafe { self.get_header_mut() }.send_moment = Moment(arrival_ns);
     }
 
     #[inline(always)]

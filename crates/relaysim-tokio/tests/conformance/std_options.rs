@@ -1,10 +1,10 @@
-//! The options with which a UDP relay steers, paces and counts datagrams, after `Sim::virtualize_std`.
+//! The options with which a UDP relay steers, paces, times and counts datagrams, after `Sim::virtualize_std`.
 
 use libc::*;
 use socket2::{Domain, SockRef, Socket, Type};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// Returns the `errno`, or 0.
 fn set_option<T>(socket: &UdpSocket, name: c_int, value: T) -> i32 {
@@ -44,19 +44,26 @@ fn find_receiver(sockets: &[UdpSocket], payload: &[u8]) -> usize {
     (0..5000).find_map(poll_sockets).unwrap()
 }
 
-/// Returns the `SO_RXQ_OVFL` of the next datagram, or `None` if there is none.
-fn receive_drop_count(socket: &UdpSocket) -> Option<u32> {
+/// Returns the type and the value of the next datagram's first control message, or `None` if there is no datagram.
+fn receive_message<T: Default>(socket: &UdpSocket) -> Option<(c_int, T)> {
     let mut control = [0_u64; 8];
-    // SAFETY: the header points only to `control`, which has room for the message.
+    // SAFETY: the header points only to `control`, which has room for the message. `T` consists of integers.
     unsafe {
         let mut header = msghdr { msg_control: control.as_mut_ptr().cast(), msg_controllen: 64, ..std::mem::zeroed() };
         (recvmsg(socket.as_raw_fd(), &mut header, MSG_DONTWAIT) >= 0).then(|| {
-            CMSG_FIRSTHDR(&header).as_ref().map_or(0, |message| {
-                assert_eq!((message.cmsg_level, message.cmsg_type), (SOL_SOCKET, SO_RXQ_OVFL));
-                CMSG_DATA(message).cast::<u32>().read()
+            CMSG_FIRSTHDR(&header).as_ref().map_or_else(Default::default, |message| {
+                assert_eq!((message.cmsg_level, message.cmsg_len), (SOL_SOCKET, CMSG_LEN(size_of::<T>() as _) as _));
+                (message.cmsg_type, CMSG_DATA(message).cast::<T>().read())
             })
         })
     }
+}
+
+/// Returns the `SO_RXQ_OVFL` of the next datagram, or `None` if there is none.
+fn receive_drop_count(socket: &UdpSocket) -> Option<u32> {
+    let (message_type, count) = receive_message(socket)?;
+    assert_eq!(message_type, if count == 0 { 0 } else { SO_RXQ_OVFL });
+    Some(count)
 }
 
 test_main_in_shadow_build! {
@@ -105,6 +112,32 @@ test_main_in_shadow_build! {
         send_datagram();
         counts.extend(std::iter::from_fn(|| receive_drop_count(&receiver)));
         assert_eq!(counts, [vec![0; counts.len() - 1], vec![21 - counts.len() as u32]].concat());
+    }
+
+    fn timestamp_is_the_time_of_arrival() {
+        let [receiver, sender] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let read_clock = || SystemTime::UNIX_EPOCH.elapsed().unwrap();
+        let get_options = || [SO_TIMESTAMP, SO_TIMESTAMPNS].map(|option| get_option::<c_int>(&receiver, option));
+        assert_eq!(get_options(), [0, 0]);
+        for (option, unit_ns, expected_values) in [(SO_TIMESTAMPNS, 1, [0, 1]), (SO_TIMESTAMP, 1000, [1, 0])] {
+            assert_eq!((set_option(&receiver, option, 7), get_options()), (0, expected_values));
+            // Linux starts to record arrivals shortly after the first socket has set the option.
+            let has_early_timestamp = (0..500).any(|_| {
+                let send_time = read_clock() - Duration::from_nanos(unit_ns - 1);
+                sender.send_to(b"x", receiver.local_addr().unwrap()).unwrap();
+                receiver.peek(&mut [0]).unwrap();
+                let peek_time = read_clock();
+                std::thread::sleep(Duration::from_millis(20));
+                let (message_type, [seconds, fraction]) = receive_message::<[u64; 2]>(&receiver).unwrap();
+                let time = Duration::new(seconds, (fraction * unit_ns) as u32);
+                assert!(message_type == option && time >= send_time, "{message_type}, {time:?}, {send_time:?}");
+                time <= peek_time
+            });
+            assert!(has_early_timestamp);
+        }
+        assert_eq!((set_option(&receiver, SO_TIMESTAMPNS, 0), get_options()), (0, [0, 0]));
+        sender.send_to(b"x", receiver.local_addr().unwrap()).and(receiver.peek(&mut [0])).unwrap();
+        assert_eq!(receive_message::<u8>(&receiver), Some((0, 0)));
     }
 
     fn pacing_rate_and_transmit_time_are_stored() {

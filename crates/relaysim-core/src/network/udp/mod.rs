@@ -405,7 +405,13 @@ impl Network {
     }
 
     #[inline(always)]
-    fn enqueue_datagram(&mut self, timeline: &mut Timeline, executor: &mut Executor, socket: SocketId, packet: Packet) {
+    fn enqueue_datagram(
+        &mut self,
+        timeline: &mut Timeline,
+        executor: &mut Executor,
+        socket: SocketId,
+        mut packet: Packet,
+    ) {
         let state = self.udp.socket(socket);
         if state.queued_size >= state.receive_buffer_size || self.overflow.has_packets(|| state.get_slot()) {
             std::hint::cold_path();
@@ -429,6 +435,7 @@ impl Network {
         let state = self.udp.socket_mut(socket);
         state.queued_size = state.queued_size.wrapping_add(get_charged_size(packet.length));
         state.has_read_readiness = true;
+        packet.set_arrival_time(timeline.clock.now_ns());
         state.queue.push_back(packet);
         if state.readers.wake_all(executor) {
             state.reader_wake_ns = timeline.clock.now_ns();

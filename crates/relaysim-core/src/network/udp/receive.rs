@@ -39,6 +39,8 @@ pub struct Datagram<'a> {
     pub traffic_class: u8,
     /// If receive offload has combined several datagrams, the length of each but the last.
     pub segment_size: Option<u16>,
+    /// The nanoseconds for which it has been in the receive buffer.
+    pub queued_ns: u64,
 }
 
 impl SocketState {
@@ -139,6 +141,7 @@ impl Network {
         executor: &mut Executor,
         socket: SocketId,
         mode: ReceiveMode,
+        now_ns: u64,
         copy: impl FnOnce(Datagram<'_>) -> T,
     ) -> io::Result<T> {
         self.udp.record_read_attempt(socket);
@@ -154,6 +157,7 @@ impl Network {
                 destination_ip: to_address(packet.destination()).ip(),
                 traffic_class: packet.traffic_class,
                 segment_size: (count > 1).then_some(packet.length),
+                queued_ns: now_ns - packet.get_arrival_ns(),
             })
         })?;
         if mode == ReceiveMode::Consume {
