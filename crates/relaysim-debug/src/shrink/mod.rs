@@ -5,6 +5,7 @@
 //! function of the job count and of the sequence of results. On a farm, their times also decide when a round ends.
 
 mod candidate;
+mod group_testing;
 mod inference;
 mod planner;
 mod ranking;

@@ -4,9 +4,11 @@
 //! has ended would have stopped the round, so later trials count only on its pass. Concurrent ones also count on
 //! beating it. So one job gets safe steps in sequence, and hundreds get bold and safe ones together.
 
+use super::group_testing::list_group_tests;
 use super::inference::{Hypothesis, Observation, Selection, Variation, draw_hypotheses, find_longest_passing_prefix};
 use super::ranking::FaultGroups;
 use super::subsets::{create_set, list_subsets};
+use super::{MAX_FINE_FAULT_COUNT, MIN_WIDE_JOB_COUNT};
 use itertools::Itertools;
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -30,6 +32,8 @@ pub(super) struct PlanSettings {
     pub includes_prefixes: bool,
     /// The number of earlier searches from the same failure, whose random choices this one must not repeat.
     pub search_index: u64,
+    /// The index in the history at which the last round with a failure starts.
+    pub recent_index: usize,
 }
 
 pub(super) struct PlannedTrial {
@@ -113,6 +117,15 @@ pub(super) fn plan_round(
     if settings.includes_prefixes {
         trials = list_prefixes(groups.fault_count, history, hypotheses, job_count);
     }
+    if job_count >= MIN_WIDE_JOB_COUNT && groups.fault_count > MAX_FINE_FAULT_COUNT {
+        let selections = list_group_tests(groups.fault_count, history, settings.recent_index, job_count / 2, &mut rng);
+        let is_planned = |trial: &PlannedTrial| trial.attempt_index == 0 && selections.contains(&trial.selection);
+        alternatives
+            .iter_mut()
+            .filter(|other| is_planned(&other.trial))
+            .for_each(|other| other.trial.attempt_index = 1);
+        trials.extend(selections.into_iter().map(|selection| PlannedTrial { selection, attempt_index: 0, cost: 1.0 }));
+    }
     add_best_trials(&mut trials, alternatives, hypotheses, job_count);
     trials
 }
@@ -130,7 +143,7 @@ fn list_prefixes(
     let even_lengths = (0..HYPOTHESIS_COUNT).map(|index| lengths.start + index * lengths.len() / HYPOTHESIS_COUNT);
     let likely_lengths = hypotheses.iter().filter_map(|hypothesis| hypothesis.faults.iter().copied().max());
     let samples = Vec::from_iter(even_lengths.chain(likely_lengths).filter(|length| lengths.contains(length)).sorted());
-    let part_count = 1 + (job_count / 5).max(2);
+    let part_count = 1 + (job_count / if job_count < MIN_WIDE_JOB_COUNT { 5 } else { 8 }).max(2);
     let lengths = (1..part_count).filter_map(|index| samples.get(index * samples.len() / part_count)).dedup();
     Vec::from_iter(lengths.map(|&length| {
         let faults = create_set(fault_count, &Vec::from_iter(0..length));
@@ -205,8 +218,13 @@ mod tests {
                 return round_count;
             }
             summary.schedule.faults = faults.iter().copied().map(create_fault).collect();
-            let settings =
-                PlanSettings { job_count, chunk_count: 16, includes_prefixes: job_count > 1, search_index: 0 };
+            let settings = PlanSettings {
+                job_count,
+                chunk_count: 16,
+                includes_prefixes: job_count > 1,
+                search_index: 0,
+                recent_index: 0,
+            };
             let get_cost = |selection: &Selection| (selection.variation.is_exact()).then_some(1.0);
             let old_length = history.len();
             for PlannedTrial { selection, .. } in
@@ -236,6 +254,6 @@ mod tests {
     #[test]
     fn failure_with_many_scattered_faults_shrinks_too() {
         let round_count = count_rounds(200, &[20, 150, 290, 400, 530, 660, 810, 930]);
-        assert!(round_count <= 16, "{round_count}");
+        assert!(round_count <= 3, "{round_count}");
     }
 }

@@ -53,7 +53,7 @@ pub(super) fn remove_fault_groups(shrinker: &mut Shrinker<'_>, min_fault_count: 
 
 fn run_search(shrinker: &mut Shrinker<'_>, min_fault_count: usize, search_index: u64) -> Result<(), DebugError> {
     // Its faults are positions among the started ones of the smallest failure.
-    let mut history = Vec::new();
+    let (mut history, mut recent_index) = (Vec::new(), 0);
     let (mut stage_index, mut stage_cost, mut stalled_fault_count) = (0, 0.0, 0);
     while let Some(&chunk_count) = CHUNK_COUNTS.get(stage_index) {
         let summary = &shrinker.smallest.summary;
@@ -63,7 +63,8 @@ fn run_search(shrinker: &mut Shrinker<'_>, min_fault_count: usize, search_index:
         }
         let job_count = shrinker.trials.count_jobs().min(NonZeroUsize::new(MAX_JOB_COUNT).expect("it is positive"));
         let includes_prefixes = stage_index > 0 || stage_cost + (job_count.get() - 1) as f64 >= PREFIX_COST;
-        let settings = PlanSettings { job_count: job_count.get(), chunk_count, includes_prefixes, search_index };
+        let settings =
+            PlanSettings { job_count: job_count.get(), chunk_count, includes_prefixes, search_index, recent_index };
         let get_cost = |selection: &Selection| candidate::estimate_relative_cost(summary, &indices, selection);
         let trials = plan_round(&groups, &history, settings, get_cost);
 
@@ -71,6 +72,7 @@ fn run_search(shrinker: &mut Shrinker<'_>, min_fault_count: usize, search_index:
         let best = run_round(shrinker, &indices, &trials, job_count, &mut history)?;
         stage_cost += history[old_length..].iter().filter_map(|other| get_cost(&other.selection)).sum::<f64>();
         if let Some((selection, bundle)) = best {
+            recent_index = old_length;
             rebase_history(&mut history, selection, &indices, &bundle);
             stage_cost = if selection.variation == Variation::Prefix { stage_cost } else { 0.0 };
             // A much smaller failure gets all stages again.
