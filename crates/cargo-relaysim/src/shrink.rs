@@ -19,7 +19,7 @@ use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 /// Another build draws differently, so the regression test needs more than the one seed.
-pub const REGRESSION_SEED_COUNT: u64 = 100;
+const REGRESSION_SEED_COUNT: u64 = 100;
 const MAX_PRINTED_FAULT_COUNT: usize = 32;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 

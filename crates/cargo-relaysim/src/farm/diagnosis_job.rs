@@ -3,9 +3,8 @@
 use crate::farm_client::trials::FarmTrialExecutor;
 use relaysim_campaign::{CampaignError, DiagnosisHandler, DiagnosisId, DiagnosisUpdate, format_error};
 use relaysim_debug::{
-    CausalityOptions, DebugError, FailureCapture, FailureRate, Recommendation, ShrinkOptions, ShrinkResult,
-    TraceSource, capture_failure, collect_window_entries, explain_failure, measure_causality, recommend_schedule,
-    shrink_failure,
+    CausalityOptions, DebugError, FailureCapture, Recommendation, ShrinkOptions, ShrinkResult, TraceSource,
+    capture_failure, collect_window_entries, explain_failure, measure_causality, recommend_schedule, shrink_failure,
 };
 use relaysim_farm::FarmClient;
 use relaysim_format::{Bundle, Capture};
@@ -20,8 +19,6 @@ use tokio_util::sync::CancellationToken;
 
 /// The searches end by themselves, but their trials can wait for the workers of a whole night.
 const SEARCH_TIMEOUT: Duration = Duration::from_hours(12);
-/// The page needs no larger schedule if this many passes of the smallest one show a fix, as a regression test has.
-const MAX_REQUIRED_PASS_COUNT: u64 = crate::shrink::REGRESSION_SEED_COUNT;
 /// The least time between two reports of a smaller failure.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -66,8 +63,7 @@ impl Job<'_> {
         let mut update = DiagnosisUpdate { findings, explanation: None, is_complete: false };
         self.save_update(&update)?;
         // The rates of larger schedules can need runs as long as the test, so the other parts do not wait for them.
-        let pass_count = failure_rate.and_then(FailureRate::count_required_passes);
-        let result = result.as_ref().filter(|_| pass_count.is_none_or(|count| count > MAX_REQUIRED_PASS_COUNT));
+        let result = result.as_ref().filter(|_| update.findings.plan_recheck().is_none());
         let reliability = std::thread::scope(|scope| {
             let original = &original;
             let recommend = move |result| {
