@@ -13,9 +13,17 @@ fn write_sources(project: &Project) {
         "fastrand = '2'\nlibc = '0.2'\ntempfile = '3'\n[package.metadata.relaysim]\nprograms = ['operations']\n";
     project.append_to_file("Cargo.toml", manifest).write_file("tests/sim.rs", TEST_SOURCE);
     project.write_file("src/bin/operations.rs", include_str!("sources/files/operations.rs"));
-    project.write_file("real/transcript", "");
-    run_command(project.create_command(env!("CARGO"), &["run"]).current_dir(project.root.join("real")))
-        .assert_exit_code(0);
+    // inotify also reports what other processes read, as `du` does. Such events differ between two runs.
+    let mut transcripts = (0..10).map(|index| {
+        let path = format!("runs/{index}/transcript");
+        project.write_file(&path, "");
+        let mut command = project.create_command(env!("CARGO"), &["run"]);
+        run_command(command.current_dir(project.root.join(format!("runs/{index}")))).assert_exit_code(0);
+        project.read_file(&path)
+    });
+    let mut earlier_transcripts = BTreeSet::new();
+    let transcript = transcripts.find(|transcript| !earlier_transcripts.insert(transcript.clone()));
+    project.write_file("real/transcript", transcript.expect("no two real runs have equal transcripts"));
 }
 
 /// Returns the trace hash of each test and seed.
