@@ -89,6 +89,7 @@ fn run_batch(
             cutoff: Duration::MAX,
             saves_pass,
             records_fine_buckets: true,
+            is_repetition: false,
         }
     };
     let trials = Vec::from_iter(seeds.iter().map(|&seed| create_trial(seed, None)));
@@ -110,7 +111,7 @@ impl ComparedBuild<'_> {
                 let bundle = load_bundle()?;
                 if let Some(FailureCause { kind, message, .. }) = run.outcome.failure.clone() {
                     run.failure = Some(FailedRun { seed: trial.seed, kind, message, bundle: save_bundle(&bundle)? });
-                    failures.push((trial.clone(), run.outcome.trace_hash));
+                    failures.push((Trial { is_repetition: true, ..trial.clone() }, run.outcome.trace_hash));
                 }
                 if trial.saves_pass {
                     run.schedule = bundle.summary.schedule;

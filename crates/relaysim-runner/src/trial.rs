@@ -26,6 +26,9 @@ pub struct Trial {
     /// See [`Capture::records_fine_buckets`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub records_fine_buckets: bool,
+    /// Whether it checks the determinism of an earlier trial. A fork would share the random addresses of that one.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_repetition: bool,
 }
 
 impl Trial {

@@ -118,6 +118,7 @@ impl Ledger {
             shard_assignment: None,
             saves_pass: false,
             records_fine_buckets: false,
+            is_repetition: false,
             cutoff: Duration::from_nanos(u64::MAX),
         }));
         let hang_timeout = Duration::from_millis(progress.hang_timeout_ms);

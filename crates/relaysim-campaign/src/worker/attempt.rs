@@ -224,6 +224,8 @@ impl<C: Coordinator> Attempt<C> {
         let start_time = Instant::now();
         let execute = async {
             let execute = self.with_executable(&build, move |executable, cancellation| {
+                let unforked_executable = trial.is_repetition.then(|| executable.clone().with_fork_servers(None));
+                let executable = unforked_executable.as_ref().unwrap_or(executable);
                 executable.check_guard_layers()?;
                 execute_until(executable, &mut copy, cancellation, |time| time > trial.cutoff)
             });

@@ -13,6 +13,7 @@ fn create_trials(count: u64) -> Vec<Trial> {
         cutoff: Duration::MAX,
         saves_pass: false,
         records_fine_buckets: false,
+        is_repetition: false,
     };
     (0..count).map(create_trial).collect()
 }

@@ -289,6 +289,7 @@ impl BranchRunner<'_> {
             cutoff,
             saves_pass: false,
             records_fine_buckets: false,
+            is_repetition: false,
         }
     }
 }

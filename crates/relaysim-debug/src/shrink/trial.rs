@@ -155,6 +155,7 @@ impl<'a> TrialRunner<'a> {
             cutoff,
             saves_pass: false,
             records_fine_buckets: false,
+            is_repetition: false,
         }));
         let cancellation = &self.add_deadline(&Cancellation::new());
         let list = TrialList { target: &self.context.target, trials: &trials, cancellation };
