@@ -31,22 +31,24 @@ impl Ledger {
     /// It also runs the schedules of the test's open causes on the campaign's build.
     pub async fn request_diagnoses(&self, id: CampaignId) -> Result<(), CampaignError> {
         let history = self.read_history(id).await?;
-        let (mut open_diagnoses, mut transaction) = (Vec::new(), self.begin_write().await?);
-        for diagnosis in history.diagnoses.into_iter().filter(|diagnosis| diagnosis.is_open) {
-            if history.earlier_campaigns.is_resolved_after(&diagnosis.subject.cause, diagnosis.get_campaign_id()) {
-                let query = sqlx::query("UPDATE diagnoses SET is_open = 0 WHERE id = $1").bind(diagnosis.id);
-                query.execute(&mut *transaction.connection).await?;
-            } else {
-                open_diagnoses.push(diagnosis);
-            }
+        let (closed_diagnoses, open_diagnoses): (Vec<_>, Vec<_>) =
+            history.diagnoses.into_iter().filter(|diagnosis| diagnosis.is_open).partition(|diagnosis| {
+                history.earlier_campaigns.is_resolved_after(&diagnosis.subject.cause, diagnosis.get_campaign_id())
+                    || history.earlier_campaigns.has_false_negative(diagnosis.id)
+            });
+        // The rechecks decide which causes need a new diagnosis, so they precede the request.
+        self.recheck_open_causes(id, &history.context, &open_diagnoses).await?;
+        let mut transaction = self.begin_write().await?;
+        for diagnosis in closed_diagnoses {
+            let query = sqlx::query("UPDATE diagnoses SET is_open = 0 WHERE id = $1").bind(diagnosis.id);
+            query.execute(&mut *transaction.connection).await?;
         }
         let query = sqlx::query(
             "INSERT INTO diagnosis_requests VALUES ($1, $2) ON CONFLICT (campaign_id) DO UPDATE SET revision = $2",
         );
         query.bind(id.0).bind(transaction.revision).execute(&mut *transaction.connection).await?;
         transaction.reset_failed_diagnoses(id.0, "").await?;
-        transaction.commit().await?;
-        self.recheck_open_causes(id, &history.context, &open_diagnoses).await
+        transaction.commit().await
     }
 
     /// Returns the campaigns whose failures are still examined, each with the revision of its last request.

@@ -123,7 +123,7 @@ pub struct Diagnosis {
     pub original_key: String,
     /// Its progress.
     pub state: DiagnosisState,
-    /// False once a campaign has started after the cause was resolved.
+    /// False once a campaign has started after the cause was resolved, or after its schedule passed on a build with it.
     pub is_open: bool,
     /// `None` until a worker has reported some.
     pub findings: Option<Findings>,

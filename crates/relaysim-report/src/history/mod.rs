@@ -121,6 +121,12 @@ impl TestHistory {
             .any(|other| other.trend.resolved_in.as_ref().is_some_and(|campaign| campaign.campaign_id > campaign_id))
     }
 
+    /// Returns whether the schedule of a diagnosis has passed on a build on which a seed had its cause.
+    pub fn has_false_negative(&self, diagnosis_id: i64) -> bool {
+        let mut rechecks = self.causes.iter().filter_map(|cause| cause.trend.false_negative_recheck.as_ref());
+        rechecks.any(|recheck| recheck.diagnosis_id == diagnosis_id)
+    }
+
     /// Adds the next campaign.
     pub fn add_campaign(&mut self, record: CampaignRecord) {
         let matches = self.match_causes(&record);

@@ -16,14 +16,15 @@ const EDGE: &str = "the edge has no port left";
 const SESSION: &str = "the session is lost";
 const WORK_TOKEN: &str = "secret-of-the-workers";
 
-/// The builds before the bug of the edge, with it, and after its fix.
+/// The builds in which the edge fails at its third restart, at its second, and never.
 static BUILDS: LazyLock<[PathBuf; 3]> = LazyLock::new(|| share_fixture!("planted bugs", build_versions));
 
 fn build_versions() -> [PathBuf; 3] {
     let project = Project::new("planted_bugs");
-    [("before", false), ("with", true), ("after", false)].map(|(name, has_bug)| {
+    [("before", 3), ("with", 2), ("after", 1000)].map(|(name, count)| {
         let (source, blank_lines) = (include_str!("../sources/planted_bugs_test.rs"), "\n".repeat(name.len()));
-        project.write_file("tests/sim.rs", format!("{blank_lines}const HAS_EDGE_BUG: bool = {has_bug};\n{source}"));
+        project
+            .write_file("tests/sim.rs", format!("{blank_lines}const MAX_EDGE_START_COUNT: u32 = {count};\n{source}"));
         let verdicts = project.run_campaign(&["--seeds=0"]).assert_exit_code(0).parse_verdicts();
         let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("planted-bugs-{name}"));
         fs::copy(project.root.join(".relaysim/builds").join(verdicts[0]["build_id"].as_str().unwrap()), &path).unwrap();
@@ -133,6 +134,13 @@ fn night_diagnoses_three_bugs_and_the_next_resolves_the_fixed_one() {
     farm.prune_everything();
     let statuses = [&first_causes, &causes].map(|causes| farm.read_url(&causes[EDGE]["diagnosis"]["bundle"]).0);
     assert_eq!(statuses, [404, 200]);
+
+    // The diagnosed schedule passes on this build, although a seed has the cause.
+    let (_, causes) = farm.run_night(0, &["--seeds=200..264", "--wait-for-diagnosis"]);
+    assert_eq!(causes[EDGE]["diagnosis"]["fault_count"], 3);
+    let (_, later_causes) = farm.run_night(2, &["--seeds=300..364", "--wait-for-diagnosis"]);
+    assert_eq!(later_causes[EDGE]["status"], "resolved");
+    assert_eq!(later_causes[EDGE]["diagnosis_page"], causes[EDGE]["diagnosis_page"]);
 }
 
 #[test]

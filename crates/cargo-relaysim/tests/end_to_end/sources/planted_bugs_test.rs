@@ -33,7 +33,7 @@ fn planted_bugs(sim: &mut Sim) {
         assert!(start_count < 2, "the <i>cache</i> is empty");
     });
     add_server(sim, "edge", |start_count| {
-        assert!(!HAS_EDGE_BUG || start_count < 3, "the edge has no port left");
+        assert!(start_count <= MAX_EDGE_START_COUNT, "the edge has no port left");
     });
     let store_start_count = add_server(sim, "store", |_| {});
     for name in ["relay", "idle-0", "idle-1", "idle-2"] {
@@ -58,6 +58,7 @@ fn planted_bugs(sim: &mut Sim) {
     let faults = match sim.seed() {
         7 => vec![(4, restart("store")), (9, Fault::isolate("relay", seconds(5)))],
         10 => vec![(3, restart("edge")), (11, restart("edge"))],
+        200 => vec![(3, restart("edge")), (7, restart("edge")), (11, restart("edge"))],
         seed if seed % 8 == 1 => vec![(12, restart("cache"))],
         _ => Vec::new(),
     };

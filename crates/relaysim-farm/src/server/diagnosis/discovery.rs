@@ -3,7 +3,7 @@
 use super::create_diagnosis;
 use crate::server::ServerState;
 use relaysim_campaign::{CampaignError, CampaignId, Ledger, VerdictCursor, VerdictSelection, format_error};
-use relaysim_report::{CauseKey, Diagnosis, DiagnosisState};
+use relaysim_report::{CauseKey, Diagnosis, DiagnosisState, RecheckResult};
 use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -95,7 +95,8 @@ impl Examination {
             }
         }
         self.start_diagnoses(state, id, progress.campaign.result_set_id).await?;
-        if has_read_all && !progress.is_active() {
+        let has_handled_all = self.causes.values().all(|cause| cause.quickest_failure.is_none());
+        if has_read_all && has_handled_all && !progress.is_active() {
             finish_request().await?;
         }
         Ok(())
@@ -108,7 +109,7 @@ impl Examination {
         cause.quickest_failure = cause.quickest_failure.take().map(|quickest| quickest.min(failure));
     }
 
-    /// Handles the causes that are new to this coordinator, the most frequent first.
+    /// Handles the causes that are new to this coordinator, the most frequent first. A cause waits for its recheck.
     async fn start_diagnoses(
         &mut self,
         state: &ServerState,
@@ -129,7 +130,16 @@ impl Examination {
         for cause in causes {
             let diagnoses = history.diagnoses.iter().filter(|diagnosis| diagnosis.has_cause(&cause.key, build_id));
             let has_own = diagnoses.clone().any(is_own);
-            let has_other = diagnoses.clone().any(|other| other.is_open && other.state != DiagnosisState::Failed);
+            let mut others = diagnoses.filter(|other| other.is_open && other.state != DiagnosisState::Failed);
+            let find_recheck =
+                |other: &Diagnosis| history.rechecks.iter().find(|recheck| recheck.diagnosis_id == other.id);
+            if !has_own && others.clone().filter_map(find_recheck).any(|recheck| !recheck.is_complete) {
+                continue;
+            }
+            // A schedule that passes on this build does not detect the cause.
+            let has_other = others.any(|other| {
+                find_recheck(other).is_none_or(|recheck| recheck.compute_result() != RecheckResult::Absent)
+            });
             // One of its own can still lack its job.
             if let Some((_, key)) = &cause.quickest_failure
                 && (has_own || (!has_other && diagnosis_count < Ledger::MAX_DIAGNOSIS_COUNT))
