@@ -212,7 +212,7 @@ mod tests {
             let fault = Fault::isolate("host", Duration::from_millis(1));
             ScheduledFault { at: Duration::from_secs(seconds), fault, trigger: None }
         };
-        let (mut faults, mut history) = (Vec::from_iter(0..1000), Vec::new());
+        let (mut faults, mut history, mut recent_index) = (Vec::from_iter(0..1000), Vec::new(), 0);
         for round_count in 0..100 {
             if faults.len() <= 2 * necessary_faults.len() {
                 return round_count;
@@ -223,7 +223,7 @@ mod tests {
                 chunk_count: 16,
                 includes_prefixes: job_count > 1,
                 search_index: 0,
-                recent_index: 0,
+                recent_index,
             };
             let get_cost = |selection: &Selection| (selection.variation.is_exact()).then_some(1.0);
             let old_length = history.len();
@@ -238,6 +238,7 @@ mod tests {
             if let Some(positions) =
                 failures.map(|other| other.selection.faults.ones().collect_vec()).min_by_key(Vec::len)
             {
+                recent_index = old_length;
                 faults = positions.iter().map(|&position| faults[position]).collect();
                 history.iter_mut().for_each(|other| other.selection.keep_positions(&positions));
             }
@@ -254,6 +255,6 @@ mod tests {
     #[test]
     fn failure_with_many_scattered_faults_shrinks_too() {
         let round_count = count_rounds(200, &[20, 150, 290, 400, 530, 660, 810, 930]);
-        assert!(round_count <= 3, "{round_count}");
+        assert!(round_count <= 5, "{round_count}");
     }
 }

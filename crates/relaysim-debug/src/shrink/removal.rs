@@ -157,3 +157,100 @@ fn rebase_history(history: &mut [Observation], selection: &Selection, indices: &
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::shrink::ShrinkOptions;
+    use crate::shrink::trial::{SearchContext, TrialRunner, get_cause};
+    use crate::{ResultHandler, TrialExecutor, TrialList, TrialResult, TrialTarget};
+    use relaysim_format::{Failure, FailureKind, Fault, FaultSchedule, RunSpec, RunSummary, ScheduledFault};
+    use std::collections::BTreeSet;
+    use std::sync::Mutex;
+
+    /// The faults are named by their durations in milliseconds.
+    const NECESSARY_FAULTS: [u128; 2] = [20, 150];
+
+    fn create_failure(schedule: FaultSchedule) -> Bundle {
+        let summary = RunSummary {
+            result: Failure::new(FailureKind::Panic, "the session is lost").into(),
+            end_time_ns: 1_000_000_000,
+            schedule,
+            ..RunSummary::from_usage_error(String::new())
+        };
+        let (build_id, spec) = ("0".repeat(64).parse().unwrap(), RunSpec::default());
+        Bundle { build_id, description: None, spec, summary, log_tail: Vec::new(), divergent_summary: None }
+    }
+
+    /// Its first list has one failure, which lacks a necessary fault, so no subset of that fails.
+    #[derive(Default)]
+    struct FragileExecutor {
+        first_faults: Mutex<Option<BTreeSet<u128>>>,
+    }
+
+    impl TrialExecutor for FragileExecutor {
+        fn count_jobs(&self) -> NonZeroUsize {
+            NonZeroUsize::new(64).unwrap()
+        }
+
+        fn streams_results(&self) -> bool {
+            false
+        }
+
+        fn run_trials<'a>(
+            &'a self,
+            list: TrialList<'_>,
+            handler: &mut ResultHandler<'a, '_>,
+        ) -> Result<(), DebugError> {
+            let mut first_faults = self.first_faults.lock().unwrap();
+            let is_first_list = first_faults.is_none();
+            for (index, schedule) in list.trials.iter().map(|trial| trial.schedule.clone().unwrap()).enumerate() {
+                let faults = BTreeSet::from_iter(schedule.faults.iter().map(|other| other.fault.duration.as_millis()));
+                let has_failure = if is_first_list {
+                    faults.len() > 20 && !faults.contains(&20) && *first_faults.get_or_insert(faults.clone()) == faults
+                } else {
+                    NECESSARY_FAULTS.iter().all(|fault| faults.contains(fault))
+                };
+                let bundle = has_failure.then(|| create_failure(schedule));
+                let outcome = bundle.as_ref().map(|bundle| Outcome::from_summary(&bundle.summary, Duration::ZERO, ""));
+                let load_bundle = bundle.map(|bundle| Box::new(|| Ok(bundle)) as _);
+                if handler(TrialResult { index, outcome: outcome.map(Result::unwrap), load_bundle })?.is_break() {
+                    break;
+                }
+            }
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn search_starts_again_after_it_has_adopted_a_fragile_failure() {
+        let faults = (1..=200).map(Duration::from_millis);
+        let faults = faults.map(|at| ScheduledFault { at, fault: Fault::isolate("host", at), trigger: None });
+        let original = create_failure(FaultSchedule { faults: faults.collect() });
+        let (target, cause) =
+            (TrialTarget::from_bundle(&original, Duration::MAX), get_cause(&original.summary).unwrap());
+        let context = SearchContext { target, cause, start_time: Instant::now(), timeout: Duration::from_hours(1) };
+        let (executor, fault_counts) = (FragileExecutor::default(), Mutex::new(Vec::new()));
+        let mut shrinker = Shrinker {
+            trials: TrialRunner::new(&executor, &context),
+            original: &original,
+            options: ShrinkOptions {
+                seeds_per_candidate: std::num::NonZeroU32::MIN,
+                weakens_faults: false,
+                timeout: context.timeout,
+            },
+            on_progress: &|bundle| {
+                fault_counts.lock().unwrap().push(bundle.summary.schedule.faults.len());
+                Ok(())
+            },
+            max_reported_fault_count: usize::MAX,
+            smallest: original.clone(),
+            earlier: Vec::new(),
+            rejected: Vec::new(),
+        };
+        remove_fault_groups(&mut shrinker, 2).unwrap();
+        let fault_counts = fault_counts.lock().unwrap();
+        assert_eq!((shrinker.count_faults(), fault_counts.last()), (2, Some(&2)));
+        assert!(fault_counts[0] > 20 && fault_counts.iter().rev().is_sorted(), "{fault_counts:?}");
+    }
+}
