@@ -59,6 +59,9 @@ at 50 of 100, 14 of 16 must pass. The cost is that a schedule whose trigger ofte
 A schedule could also resolve a cause on build C after it had passed on build B, where a seed had the cause. The trend now keeps that recheck, whichever of the two
 came first, and ignores later passes with its diagnosis ID. A flag per cause would have discarded the new schedule of a returned cause too.
 
+The cause then stayed without a usable schedule. Closing the diagnosis in the next campaign would not suffice, because a rare cause may not occur in that one. So the campaign that has
+both the seed and the passes diagnoses the seed: a cause with an open diagnosis waits for its recheck, and the rechecks start before the request that makes the coordinators look for causes.
+
 ## Measurements
 
 All on a farm of separate processes with a debug CLI, on a machine with a load average of 60 to 100, so the times are upper bounds.
@@ -82,7 +85,6 @@ One diagnosis of a trivial test is about 550 trials in 13 lists, and took 10 s w
 
 ## Open
 
-- A diagnosis whose schedule has passed on a build with the cause stays open, and is still rechecked. Closing it would give the cause a new schedule.
 - The delay of a night's last verdict by diagnoses is bounded by the limit, but has not been timed. No diagnosis has run on more than 8 workers.
 - The lists of a lost planner run to their end. The ledger does not record which diagnosis a list belongs to, so a worker's token can also cancel the list of another diagnosis.
 - A client that dies between its submission and the request for diagnoses leaves a campaign without them, until `run` is repeated or `farm diagnose` is used.

@@ -26,10 +26,10 @@ workload has 12 sessions, so its training took 8 s; that of a full-size run take
 | --- | --- | --- |
 | `--release`, fat LTO | Stopped after 667 | Not reached |
 | `--release`, thin LTO | 384 | **132**, with 602 CPU seconds |
-| `--pgo`, as for a farm | 654: instrumented 307, training 8, optimized 339 | Stopped at the time limit. It repeats the last 347 s and part of the first 307 |
+| `--pgo`, as for a farm | 654: instrumented 307, training 8, optimized 339 | **348**, with 1,480 CPU seconds, of which under 60 s precede the optimized build |
 
-`--release` meets its target and misses its goal by 12 s. By that sum, a farm's build takes about 6 to 8 minutes: the instrumented build's last 140 s
-include the test package and the relay. That misses the goal of 4.
+`--release` meets its target and misses its goal by 12 s. A farm's build meets its target and misses the goal of 240 s. Its figure is from a later commit, 8878bc40, with nothing
+else on the machine, and with no optimized artifact in the cache, as after any change of the profile. The test package started to compile at 143 s, so the last 205 s are moq-relay and the link.
 
 For `relay-chain`, the instrumented build took 140 s instead of 225 s; the two shared 8 cores. Six runs of the optimized builds took 3.3 to 5.5 s against
 3.4 to 5.6 s before, and 3.7 to 4.6 s with thin LTO, all with equal hashes. That spread hides a difference of 10%. moq took 3.1 to 4.3 s with
@@ -68,6 +68,7 @@ the link. The profile shows small functions of the user's crate, such as a key's
 
 ## Open work
 
-- Time a farm's build after an edit, and compare profile-guided runs on one core, with and without LTO in their training.
+- Compare profile-guided runs on one core, with and without LTO in their training.
 - lld's thin LTO has a cache, with which an edit would optimize only the affected modules. The table of statics needs the object files of that link.
-- The fallback to fat LTO has no test, because no small program is known to crash.
+- The fallback to fat LTO has no test, because no small program is known to crash. Nor has the fallback from fat LTO for a duplicate symbol, or the flag that
+  recompiles dependencies when the wrapper's source edits change: each would compile the simulator twice more.

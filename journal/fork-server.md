@@ -47,7 +47,6 @@ The last three columns are from a quiet virtual machine with 32 AMD EPYC cores. 
 
 ## Open
 
-- Each trial is a first execution, so `compare --farm` can repeat a failure in a fork of the same server, and then misses a leak of its random addresses.
 - The chain's thread parses each summary, with cold caches. It could keep the bytes until the chain ends.
 - A tenth of the executions belong to sampled seeds, with whole excerpts, and half of those start a process.
 - The CLI is compiled at `opt-level = 1`, for the time of its installation.

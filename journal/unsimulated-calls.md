@@ -18,6 +18,10 @@ A trapped system call instruction still ends the run. Under an emulator without 
 
 `SO_TXTIME` and `SO_MAX_PACING_RATE` have no effect on UDP under Linux's default queueing disciplines. TCP paces by itself, so there the option still ends the run.
 
+A receive timestamp needs a store per delivery, and the packet's header has no spare bytes. The arrival time replaces `send_moment`, which no queued datagram needs,
+in a cache line that the delivery writes anyway. A read subtracts the time in the queue from the host's wall clock, because reading that clock at each delivery would cost every socket.
+quinn-udp 0.6.3 sets `SO_TIMESTAMPNS`, so each of its reads now has one more control message. That cost was not measured.
+
 The conformance tests in `std_options.rs` run on Linux and in the simulator.
 
 ## inotify
@@ -34,10 +38,13 @@ Events leave the side heap as a structure without padding, after the call has le
 test now add and remove watches with random flags, and compare the events of each of 20,000 operations with those of Linux 7.3, in order. They
 agreed at the first run. The test needs Linux 6.10, which reports `IN_OPEN` before the `IN_MODIFY` of a truncation.
 
+That test once failed with additional `IN_OPEN` and `IN_ACCESS` events on Linux's side. A loop of `du` beside the real run reproduces such differences, and an event has no process ID by which
+to filter them. The expected transcript is now the first that two real runs agree on, so each event is still compared.
+
 ## Open work
 
 - A scheduled change of a file, so that a rotation needs no `with_host` and works with any shards.
-- Receive timestamps are `ENOPROTOOPT`. A queued packet's `scheduled_ns` is the link of its queue, so the arrival time needs a store per delivery.
+- A step of the wall clock moves the timestamps of queued datagrams too. TCP has none.
 - Pacing for TCP; an `fq` discipline that honours both options.
 - BPF for TCP listeners, and ancillary loads such as `SKF_AD_CPU`. The validator accepts a read of scratch memory before its store, which Linux rejects.
 - `SCM_TXTIME` without `SO_TXTIME` is accepted, and has no test. Linux returns `EINVAL`.
