@@ -77,9 +77,9 @@ async fn campaign_is_vacuous_if_none_of_its_new_or_resumed_verdicts_meets_an_exp
 async fn upload_that_was_never_registered_is_pruned_after_a_day() {
     let fixture = Fixture::new(LONG_LEASES).await;
     fixture.ledger.start_upload("builds/a").await.unwrap();
-    for expected in [None, Some("builds/a")] {
+    for expected in [&[][..], &["builds/a"]] {
         fixture.prune_campaigns(RetentionPolicy::default()).await;
-        assert_eq!(fixture.ledger.find_obsolete_prefix().await.unwrap().as_deref(), expected);
+        assert_eq!(fixture.ledger.list_obsolete_prefixes().await.unwrap(), expected);
         fixture.execute_sql("UPDATE pending_uploads SET started_at_ms = started_at_ms - 86400000").await;
     }
 }

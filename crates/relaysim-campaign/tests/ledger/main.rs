@@ -96,6 +96,11 @@ impl Fixture {
         sqlx::raw_sql(sqlx::AssertSqlSafe(sql)).execute(&pool).await.unwrap();
     }
 
+    async fn count_rows(&self, table: &str) -> i64 {
+        let pool = sqlx::AnyPool::connect(&self.url).await.unwrap();
+        sqlx::query_scalar(sqlx::AssertSqlSafe(format!("SELECT COUNT(*) FROM {table}"))).fetch_one(&pool).await.unwrap()
+    }
+
     async fn prune_campaigns(&self, policy: RetentionPolicy) {
         while !self.ledger.prune_campaigns(policy).await.unwrap().is_complete {}
     }

@@ -128,19 +128,18 @@ async fn each_step_that_drops_passes_continues_after_the_previous_one() {
     fixture.submit_seeds("0..2").await;
     fixture.send_result("a", fixture.acquire_leases("a", 1).await[0].id, create_panic(0)).await;
     fixture.pass_available_seeds("a").await;
-    let copy_sql = "WITH RECURSIVE offsets (value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM offsets WHERE value < 5000)
-        INSERT INTO batches SELECT result_set_id, revision + value, first_seed, last_seed, verdict_count, decoded_bytes,
-        failure_kind, bundle_key, unverified_machine, totals, verdicts, members FROM batches, offsets WHERE failure_kind IS NULL";
-    fixture.execute_sql(copy_sql).await;
+    fixture.copy_pass_rows(5000).await;
     let (policy, mut pass_count) =
         (RetentionPolicy { keeps_failures: true, drops_passes: true, ..Default::default() }, 0);
     loop {
         let removal = fixture.ledger.prune_campaigns(policy).await.unwrap();
         pass_count += removal.pass_count;
         if removal.is_complete {
-            break assert_eq!(pass_count, 5001);
+            break;
         } else if pass_count > 0 {
             fixture.execute_sql("UPDATE batches SET failure_kind = NULL").await;
         }
     }
+    while fixture.ledger.delete_pruned_rows().await.unwrap() {}
+    assert_eq!((pass_count, fixture.count_rows("batches").await), (5001, 1));
 }

@@ -12,6 +12,17 @@ impl Fixture {
         campaign
     }
 
+    /// Adds `copy_count` rows with later revisions for each row of passes.
+    pub(super) async fn copy_pass_rows(&self, copy_count: u32) {
+        let sql = format!(
+            "WITH RECURSIVE offsets (value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM offsets WHERE value < {copy_count})
+             INSERT INTO batches SELECT result_set_id, revision + value, first_seed, last_seed, verdict_count, decoded_bytes,
+             failure_kind, bundle_key, unverified_machine, totals, verdicts, members FROM batches, offsets
+             WHERE failure_kind IS NULL"
+        );
+        self.execute_sql(&sql).await;
+    }
+
     async fn read_earlier_campaigns(&self, campaign: CampaignKey) -> serde_json::Value {
         serde_json::json!(self.ledger.read_history(campaign.id).await.unwrap().earlier_campaigns)
     }
@@ -165,11 +176,46 @@ async fn prune_drops_passes_in_steps_and_keeps_their_totals() {
     {
         if removal.pass_count > 0 {
             pass_counts.push(removal.pass_count);
+            assert_eq!(fixture.count_rows("batches").await, 105);
             assert_eq!(fixture.read_verdicts(&campaign).await, [(0, "a".into())]);
         }
     }
-    assert_eq!(pass_counts, [4096, 104]);
+    assert_eq!(pass_counts, [4200]);
+    while fixture.ledger.delete_pruned_rows().await.unwrap() {}
+    assert_eq!(fixture.count_rows("batches").await, 1);
     assert_eq!(fixture.ledger.read_history(campaign.id).await.unwrap().pruned_passes.unwrap().count_verdicts(), 4200);
+}
+
+#[tokio::test]
+async fn one_step_deletes_many_small_campaigns() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    for index in 0..20 {
+        fixture.run_campaign(index, create_pass(0, "a")).await;
+    }
+    let policy = RetentionPolicy::default();
+    let removal = loop {
+        let removal = fixture.ledger.prune_campaigns(policy).await.unwrap();
+        if removal != Default::default() {
+            break removal;
+        }
+    };
+    assert_eq!(removal.campaign_ids.len(), 20);
+    assert_eq!(fixture.count_rows("batches").await + fixture.count_rows("result_sets").await, 0);
+}
+
+#[tokio::test]
+async fn build_of_a_large_campaign_is_deleted_before_its_last_rows() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    let request = create_request("0");
+    fixture.submit_with_canary(&request, "a", create_panic(0)).await;
+    fixture.pass_available_seeds("a").await;
+    fixture.copy_pass_rows(5000).await;
+    fixture.prune_campaigns(RetentionPolicy::default()).await;
+    assert!(fixture.ledger.read_build_prefix(request.spec.build_id).await.unwrap_err().is_not_found());
+    // The prune of a SQLite ledger deletes every row itself.
+    assert_eq!(fixture.ledger.delete_pruned_rows().await.unwrap(), !fixture.url.starts_with("sqlite:"));
+    assert!(!fixture.ledger.delete_pruned_rows().await.unwrap());
+    assert_eq!(fixture.count_rows("batches").await + fixture.count_rows("result_sets").await, 0);
 }
 
 #[tokio::test]

@@ -7,8 +7,8 @@ use axum::Json;
 use axum::extract::{Path, Query};
 use axum::http::HeaderMap;
 use relaysim_campaign::{
-    CampaignError, CampaignId, CampaignProgress, CampaignRequest, CampaignSpec, CampaignStatus, EncodedTrial, Removal,
-    ResultSetId, RetentionPolicy, SubmissionResponse, TrialRequest, VerdictCursor, VerdictSelection, WorkerStatus,
+    CampaignError, CampaignId, CampaignProgress, CampaignRequest, CampaignSpec, CampaignStatus, EncodedTrial,
+    ResultSetId, SubmissionResponse, TrialRequest, VerdictCursor, VerdictSelection, WorkerStatus,
 };
 use relaysim_runner::format_digest_suffix;
 use std::time::{Duration, Instant};
@@ -177,24 +177,4 @@ pub(super) async fn cancel_campaign(state: State, Path(id): Path<CampaignId>) ->
         ledger.read_progress(id).await
     });
     progress.await.map(Json).map_err(HttpError::from)
-}
-
-pub(super) async fn prune_campaigns(state: State, Json(policy): Json<RetentionPolicy>) -> JsonResult<Removal> {
-    state.ledger.release_reserve().await;
-    let step = state.ledger.run_operation(|ledger| async move {
-        Ok((ledger.prune_campaigns(policy).await?, ledger.find_obsolete_prefix().await?))
-    });
-    let (removal, prefix) = step.await?;
-    let Some(prefix) = prefix else {
-        if removal.is_complete {
-            state.ledger.fill_reserve().await;
-        }
-        return Ok(Json(removal));
-    };
-    // An error of the store must not discard the counts of a committed step.
-    let has_counts = removal != Removal { is_complete: removal.is_complete, ..Removal::default() };
-    if !has_counts && state.store.delete_page(&prefix).await? {
-        state.ledger.run_operation(|ledger| async move { ledger.remove_obsolete_prefix(&prefix).await }).await?;
-    }
-    Ok(Json(Removal { is_complete: false, ..removal }))
 }

@@ -12,6 +12,7 @@ mod ledger_url;
 mod metrics;
 mod objects;
 mod pages;
+mod retention;
 mod store;
 mod tls;
 
@@ -79,6 +80,8 @@ struct ServerState {
     summary_cache: pages::SummaryCache,
     /// Ends the wait for the next search for causes to diagnose.
     discovery_signal: tokio::sync::Notify,
+    /// Ends the wait for the next search for pruned rows.
+    prune_signal: tokio::sync::Notify,
     exchange_metrics: metrics::ExchangeMetrics,
     has_tls: bool,
     public_url: Option<Url>,
@@ -125,6 +128,7 @@ pub async fn serve_farm(
         upload_permits: tokio::sync::Semaphore::new(objects::MAX_CONCURRENT_UPLOAD_BYTES),
         summary_cache: pages::create_summary_cache(),
         discovery_signal: tokio::sync::Notify::new(),
+        prune_signal: tokio::sync::Notify::new(),
         exchange_metrics,
         has_tls: tls_config.is_some(),
         public_url: options.public_url,
@@ -145,6 +149,7 @@ pub async fn serve_farm(
     tokio::select! {
         result = serve_requests => return result.map_err(convert_error),
         never = Box::pin(diagnosis::discover_causes(&state)) => match never {},
+        never = Box::pin(retention::delete_pruned_rows(&state)) => match never {},
         () = shutdown => {}
     }
     ledger.close().await
@@ -195,7 +200,7 @@ fn create_router(grants: &[(Token, Permission)]) -> Router<Arc<ServerState>> {
         .route("/api/campaigns/{id}/diagnose", post(diagnosis::request_diagnoses))
         .route("/api/diagnoses", post(diagnosis::upload_failure).layer(DefaultBodyLimit::max(MAX_BUNDLE_BYTES)))
         .route("/api/trials", post(campaigns::submit_trials))
-        .route("/api/prune", post(campaigns::prune_campaigns))
+        .route("/api/prune", post(retention::prune_campaigns))
         .route_layer(map_request(client_version::check_client_version))
         .route_layer(require_any(&[Permission::Submit]));
     shared_routes
