@@ -34,6 +34,7 @@ pub const MAX_FRAME_BYTES: usize = 64 << 20;
 
 const PREAMBLE_PREFIX: &str = "relaysim-protocol ";
 const MAX_BYTES_BEFORE_PREAMBLE: u64 = 1 << 20;
+const PASS_SUMMARY_PREFIX: &[u8] = br#"{"result":"passed","#;
 const RECORD_BYTES: usize = size_of::<TraceRecord>();
 
 #[derive(Clone, Copy, Debug, PartialEq, strum::FromRepr)]
@@ -171,8 +172,18 @@ impl<'a> Frame<'a> {
 
     /// Decodes the next frame, whose payload is stored in `buffer`.
     pub fn read_from(input: &mut impl Read, buffer: &'a mut Vec<u8>) -> io::Result<Self> {
-        let tag = read_payload(input, buffer)?;
-        let mut payload = buffer.as_slice();
+        Self::decode_payload(read_payload(input, buffer)?, buffer)
+    }
+
+    /// Like [`Self::read_from`], but returns `None` for the summary of a pass, and leaves that to [`decode_summary`].
+    pub fn read_unless_pass(input: &mut impl Read, buffer: &'a mut Vec<u8>) -> io::Result<Option<Self>> {
+        match read_payload(input, buffer)? {
+            Tag::Summary if split_json(buffer)?.0.starts_with(PASS_SUMMARY_PREFIX) => Ok(None),
+            tag => Self::decode_payload(tag, buffer).map(Some),
+        }
+    }
+
+    fn decode_payload(tag: Tag, mut payload: &'a [u8]) -> io::Result<Self> {
         Ok(match tag {
             Tag::Log => Self::Log(decode_json(payload)?),
             Tag::Event => {
@@ -273,7 +284,8 @@ fn split_json(mut payload: &[u8]) -> io::Result<(&[u8], &[u8])> {
     payload.split_at_checked(json_length).ok_or_else(create_error)
 }
 
-pub(crate) fn decode_summary(payload: &[u8]) -> io::Result<RunSummary> {
+/// Decodes the `payload` of a summary frame.
+pub fn decode_summary(payload: &[u8]) -> io::Result<RunSummary> {
     let (json, bytes) = split_json(payload)?;
     let (records, []) = bytes.as_chunks() else {
         return Err(create_data_error(format!("invalid JSON length {} in a summary frame", json.len())));

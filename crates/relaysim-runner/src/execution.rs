@@ -3,7 +3,7 @@
 use crate::log_tail::LogTail;
 use crate::{AttemptError, describe_divergence};
 use relaysim_format::protocol::{self, Frame, LogLine};
-use relaysim_format::{RunSummary, ShardAssignment, ShardProfile, SnapshotState};
+use relaysim_format::{RunResult, RunSummary, ShardAssignment, ShardProfile, SnapshotState};
 use std::io::{self, BufReader};
 use std::time::Duration;
 
@@ -77,21 +77,29 @@ pub fn read_summary(output: impl io::Read, mut on_frame: impl FnMut(&Frame<'_>))
 }
 
 pub(crate) fn read_frames(output: impl io::Read, on_frame: &mut dyn FnMut(&Frame<'_>)) -> io::Result<Ending> {
-    read_buffered_frames(BufReader::with_capacity(READ_BUFFER_BYTES, output), on_frame)
+    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, output);
+    protocol::read_preamble(&mut reader)?;
+    read_buffered_frames(reader, on_frame, None)
 }
 
+/// Reads the frames after the preamble. With `encoded_pass`, that gets the summary of a pass, and the result an empty one.
 pub(crate) fn read_buffered_frames(
     mut reader: impl io::BufRead,
     on_frame: &mut dyn FnMut(&Frame<'_>),
+    encoded_pass: Option<&mut Vec<u8>>,
 ) -> io::Result<Ending> {
-    protocol::read_preamble(&mut reader)?;
     let (mut buffer, mut log_tail, mut missing_layers) = (Vec::new(), LogTail::default(), Vec::new());
     let (mut shard_assignment, mut shard_profile) = (None, None);
     let summary = loop {
-        let frame = match Frame::read_from(&mut reader, &mut buffer)? {
-            Frame::Summary(summary) => break *summary,
-            Frame::Snapshot(state) => return Ok(Ending::Snapshot(state)),
-            frame => frame,
+        let frame = match (Frame::read_unless_pass(&mut reader, &mut buffer)?, &encoded_pass) {
+            (None, None) => break protocol::decode_summary(&buffer)?,
+            (None, Some(_)) => {
+                *encoded_pass.expect("the pattern has matched") = buffer;
+                break RunSummary { result: RunResult::Passed, ..RunSummary::from_usage_error(String::new()) };
+            }
+            (Some(Frame::Summary(summary)), _) => break *summary,
+            (Some(Frame::Snapshot(state)), _) => return Ok(Ending::Snapshot(state)),
+            (Some(frame), _) => frame,
         };
         on_frame(&frame);
         match frame {

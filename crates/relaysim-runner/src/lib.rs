@@ -47,7 +47,7 @@ pub use confirmation::{ReplayError, create_seed_request, replay_failure};
 pub use divergence::{describe_divergence, has_divergent_hang};
 pub use divergence_capture::{capture_bundle_divergence, capture_divergence};
 pub use durable_file::{create_ignored_directory, write_durably};
-pub use executable::{Executable, RunnerCommand, remove_secret_variables};
+pub use executable::{EncodedExecution, Executable, PreparedRun, RunnerCommand, remove_secret_variables};
 pub use execution::{EMULATOR_HINT, Execution, read_summary};
 pub use export::{open_build, read_bundle, write_export};
 pub use fault_relevance::{Relevance, ends_process, list_affected_hosts, rank_last_faults, rate_faults};

@@ -1,6 +1,9 @@
 //! The runner's end of the run protocol.
 
 mod prefix_cache;
+mod prepared_run;
+
+pub use prepared_run::{EncodedExecution, PreparedRun};
 
 use crate::backtrace::LocationCache;
 use crate::child::{Cancellation, ChildGroup, SupervisedChild, spawn_with_retry};
@@ -14,7 +17,7 @@ use prefix_cache::PrefixCache;
 use relaysim_format::protocol::{self, Frame};
 use relaysim_format::{FaultSchedule, RequiredOutput, RunRequest, RunResult, RunSpec, RunSummary};
 use std::ffi::OsString;
-use std::io::{self, BufReader, Read};
+use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::str::FromStr;
@@ -214,35 +217,47 @@ impl Executable {
         cancellation: &Cancellation,
         mut on_frame: impl FnMut(&Frame<'_>),
     ) -> Result<Execution, AttemptError> {
+        self.execute_input(request, &encode_request(request)?, cancellation, &mut on_frame, None)
+    }
+
+    /// `input` is the encoding of `request`. See `read_buffered_frames` for `encoded_pass`.
+    fn execute_input(
+        &self,
+        request: &RunRequest,
+        input: &[u8],
+        cancellation: &Cancellation,
+        on_frame: &mut dyn FnMut(&Frame<'_>),
+        mut encoded_pass: Option<&mut Vec<u8>>,
+    ) -> Result<Execution, AttemptError> {
         let convert_error =
             |error| if cancellation.is_cancelled() { AttemptError::Cancelled } else { AttemptError::Protocol(error) };
-        let mut input = Vec::new();
-        protocol::write_request(&mut input, request).map_err(convert_error)?;
-
         let start_time = Instant::now();
         let (shard_count, mut new_group) = (request.spec.shard_count, None);
         let pool = self.fork_servers.as_ref().filter(|_| self.runner.is_none() && shard_count.is_one());
         let mut server = pool.and_then(|pool| pool.take_server(|| self.start_fork_server(cancellation)));
-        let (group, omitted_preamble) = match &mut server {
-            Some(server) => (&mut server.group, protocol::PREAMBLE),
+        let is_fork = server.is_some();
+        let group = match &mut server {
+            Some(server) => &mut server.group,
             None => {
                 let mut command = self.create_command(protocol::RUN_ARGUMENT)?;
                 let group = ChildGroup::spawn(&mut command, false);
-                (new_group.insert(group.map_err(|error| self.create_spawn_error(&command, error))?), "")
+                new_group.insert(group.map_err(|error| self.create_spawn_error(&command, error))?)
             }
         };
         let mut child =
-            SupervisedChild::new(group, &input, shard_count, cancellation, &self.run_timeout).map_err(convert_error)?;
+            SupervisedChild::new(group, input, shard_count, cancellation, &self.run_timeout).map_err(convert_error)?;
         let capacity = if request.capture.omits_pass_excerpt { SHORT_READ_BUFFER_BYTES } else { READ_BUFFER_BYTES };
-        let reader = omitted_preamble.as_bytes().chain(BufReader::with_capacity(capacity, &mut child));
-        let output = match read_buffered_frames(reader, &mut on_frame) {
+        let mut reader = BufReader::with_capacity(capacity, &mut child);
+        let preamble = if is_fork { Ok(()) } else { protocol::read_preamble(&mut reader) };
+        let output = match preamble.and_then(|()| read_buffered_frames(reader, on_frame, encoded_pass.as_deref_mut())) {
             result if child.has_timed_out() => {
                 let summary =
                     if let Ok(Ending::Summary(execution)) = &result { Some(&execution.summary) } else { None };
+                let summary = summary.filter(|_| encoded_pass.is_none_or(|bytes| bytes.is_empty()));
                 return Err(AttemptError::RunTimeout(describe_timed_out_run(self.run_timeout.get_duration(), summary)));
             }
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => None,
-            Ok(ending) if !omitted_preamble.is_empty() => {
+            Ok(ending) if is_fork => {
                 pool.into_iter().zip(server).for_each(|(pool, server)| pool.return_server(server));
                 return self.finish_execution(request, ending, start_time);
             }
@@ -376,6 +391,11 @@ impl Executable {
             _ => AttemptError::Spawn { program: command.get_program().into(), error },
         }
     }
+}
+
+fn encode_request(request: &RunRequest) -> Result<Vec<u8>, AttemptError> {
+    let mut input = Vec::new();
+    protocol::write_request(&mut input, request).map(|()| input).map_err(AttemptError::Protocol)
 }
 
 /// Keeps `command` from inheriting the credentials of a farm, its ledger or its store.
