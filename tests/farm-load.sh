@@ -1,5 +1,5 @@
 #!/bin/bash
-# Measures a scratch farm with the load generator. docs/farm.md has the results.
+# Measures a scratch farm with the load generator. docs/performance.md has the results.
 #
 # Usage: tests/farm-load.sh BUILD sqlite|POSTGRESQL_URL throughput|failures|sharing WORKER_COUNT SECONDS
 # BUILD is an archived build of examples/relay-chain. The database must be empty. With PostgreSQL, COORDINATOR_COUNT
@@ -11,8 +11,6 @@ mapfile -t ports < <(seq "${PORT:-7400}" $((${PORT:-7400} + ${COORDINATOR_COUNT:
 # The clients stand for 200 machines, so their builds should not compete for the ledger's disk: put TMPDIR in memory.
 directory=$(mktemp -d) data_directory=$(mktemp -dp "$PWD/target")
 RELAYSIM_FARM=$(printf 'http://127.0.0.1:%s\n' "${ports[@]}" | paste -sd,)
-# The simulated workers execute no build.
-export RELAYSIM_NO_DIAGNOSIS=1
 export RELAYSIM_TOKEN=0123456789abcdef0123456789abcdef RELAYSIM_FARM
 url=${RELAYSIM_FARM%%,*} header="Authorization: Bearer $RELAYSIM_TOKEN"
 trap 'kill $(jobs -p) 2> /dev/null; wait; rm -rf "$directory" "$data_directory"' EXIT

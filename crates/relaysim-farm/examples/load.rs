@@ -1,7 +1,7 @@
 //! Loads a scratch farm with many instances of the product's worker, each with its own connection.
 //!
 //! Only a run's process is replaced: a timer elapses, and one of a few recorded executions is returned. The verdicts are
-//! therefore false. docs/farm.md has the commands.
+//! therefore false. docs/benchmarks.md has the commands.
 
 use anyhow::Context;
 use clap::Parser;

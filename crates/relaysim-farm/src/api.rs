@@ -1,4 +1,4 @@
-//! The parts of the HTTP interface that the client and the server share. docs/farm.md lists the endpoints.
+//! The parts of the HTTP interface that the client and the server share. docs/formats.md lists the endpoints.
 
 use relaysim_campaign::protocol::ReleaseVersion;
 use relaysim_campaign::{CampaignFiles, CampaignProgress, CampaignSpec, ResultSetId, VerdictCursor, VerdictSelection};

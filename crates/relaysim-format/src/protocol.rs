@@ -344,3 +344,20 @@ pub(crate) fn read_array<const LENGTH: usize>(input: &mut impl Read) -> io::Resu
 fn create_data_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_summary_of_a_pass_stays_encoded() {
+        let error = RunSummary::from_usage_error("passed".into());
+        let pass = RunSummary { result: crate::RunResult::Passed, ..error.clone() };
+        let (mut output, mut buffer) = (Vec::new(), Vec::new());
+        [&error, &pass].into_iter().for_each(|summary| write_summary(&mut output, summary).unwrap());
+        let input = &mut &output[..];
+        assert_eq!(Frame::read_unless_pass(input, &mut buffer).unwrap(), Some(Frame::Summary(error.into())));
+        assert_eq!(Frame::read_unless_pass(input, &mut buffer).unwrap(), None);
+        assert_eq!(decode_summary(&buffer).unwrap(), pass);
+    }
+}

@@ -34,8 +34,8 @@ const MAX_UNSENT_BYTES: u64 = 2 << 20;
 /// The first report of the time for which a campaign's first execution has run. The delay then doubles.
 const FIRST_PROGRESS_DELAY: Duration = Duration::from_millis(250);
 /// The limits on the tasks that take a core together.
-const MAX_CHAIN_WORK: Duration = Duration::from_millis(200);
-const MAX_CHAIN_LENGTH: u64 = 32;
+const MAX_CHAIN_WORK: Duration = Duration::from_millis(500);
+const MAX_CHAIN_LENGTH: u64 = 64;
 
 /// Identifies a task.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
@@ -174,7 +174,10 @@ impl WorkerState {
     pub fn take_chained_tasks(&mut self, first: &Task) -> Vec<Task> {
         let (TaskId { lease_id, seed: first_seed }, lease) = (first.id, &first.lease);
         let progress = self.leases.get_mut(&lease_id).expect("a lease remains while its task runs");
-        let is_plain = lease.executions.is_empty() && lease.options.shard_count == 1 && !lease.options.has_trials();
+        // Each of these tasks has one execution that takes about the mean time.
+        let is_plain = lease.options.shard_count == 1
+            && !lease.options.has_trials()
+            && lease.executions.values().all(|executions| matches!(&executions[..], [first] if !first.is_failure()));
         let length = lease.mean_run_time.filter(|_| is_plain).map_or(0.0, |time| MAX_CHAIN_WORK.div_duration_f64(time));
         let mut seeds = Vec::new();
         while (seeds.len() as u64) + 1 < MAX_CHAIN_LENGTH.min(length as u64)

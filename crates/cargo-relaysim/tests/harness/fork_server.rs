@@ -2,7 +2,7 @@
 
 use crate::environments::{STACK_CONTEXTS, create_maps_request};
 use crate::fixture::{EXECUTABLE, create_action_request, create_request_with, execute_request};
-use relaysim_runner::{AttemptError, Cancellation, Executable, ForkServerPool, RunTimeout};
+use relaysim_runner::{AttemptError, Cancellation, Executable, ForkServerPool, PreparedRun, RunTimeout};
 use rustix::process::{Pid, Signal, kill_process};
 use std::time::Duration;
 
@@ -31,6 +31,20 @@ fn forks_have_the_summaries_addresses_and_uninitialized_bytes_of_new_processes()
     }
     drop(executable);
     assert_eq!(list_children("thread-self"), [0; 0]);
+}
+
+#[test]
+fn prepared_run_has_the_result_of_a_direct_execution() {
+    for executable in [EXECUTABLE.clone(), create_forking_executable()] {
+        for (request, is_failure) in [(create_maps_request(), false), (create_action_request("panic"), true)] {
+            let expected = execute_request(&request);
+            let encoded =
+                PreparedRun::new(executable.clone(), request).unwrap().execute_seed(&Cancellation::new()).unwrap();
+            assert_eq!(encoded.is_failure(), is_failure);
+            let actual = encoded.decode_summary().unwrap();
+            assert!(actual.summary == expected.summary && actual.log_tail == expected.log_tail);
+        }
+    }
 }
 
 #[test]

@@ -11,9 +11,9 @@ use crate::{CampaignError, CampaignSpec, DiagnosisId, VerifiedBuild};
 use relaysim_format::{BuildId, Bundle, BundleError, FailureKind, Outcome, RunRequest, RunResult, RunSummary, Verdict};
 use relaysim_runner::verdict_policy::{Comparison, compare_outcomes};
 use relaysim_runner::{
-    Cancellation, EarlierExecution, Executable, ForkServerPool, LocationCache, ReplayError, RunTimeout, SeedExecution,
-    capture_bundle_divergence, check_hang_prefix, compare_with_one_shard, create_seed_request, execute_until,
-    format_failure_key, is_compared_with_one_shard, merge_mismatch, needs_replay, replay_failure,
+    Cancellation, EarlierExecution, Executable, ForkServerPool, LocationCache, PreparedRun, ReplayError, RunTimeout,
+    SeedExecution, capture_bundle_divergence, check_hang_prefix, compare_with_one_shard, create_seed_request,
+    execute_until, format_failure_key, is_compared_with_one_shard, merge_mismatch, needs_replay, replay_failure,
 };
 use relaysim_scheduler::{NextExecution, Requirement, Resolution, Task, TaskResult, resolve_seed};
 use std::collections::BTreeMap;
@@ -590,15 +590,20 @@ impl<C: Coordinator> Attempt<C> {
         request: &RunRequest,
         build: &VerifiedBuild,
     ) -> Result<relaysim_runner::Execution, Interruption> {
-        let copy = request.clone();
-        let execute = move |executable: &Executable, cancellation: &_| executable.execute_seed(&copy, cancellation);
         let execution = async {
-            let Some(chain) = &self.chain else { return Ok(self.with_executable(build, execute).await??) };
-            let executable = self.create_executable(build).await?;
-            let execute = move |cancellation: &_| execute(&executable, cancellation);
-            let result = chain.execute_run(&self.cancellation, execute).await;
+            let request = request.clone();
+            let Some(chain) = &self.chain else {
+                let execute =
+                    move |executable: &Executable, cancellation: &_| executable.execute_seed(&request, cancellation);
+                return Ok(self.with_executable(build, execute).await??);
+            };
+            // This task keeps a reference, so that it and not the chain's thread frees the run.
+            let run = Arc::new(PreparedRun::new(self.create_executable(build).await?, request)?);
+            let shared_run = run.clone();
+            let result =
+                chain.execute_run(&self.cancellation, move |cancellation| shared_run.execute_seed(cancellation)).await;
             build.verify_digest().await?;
-            Ok(result?)
+            Ok(result?.decode_summary()?)
         };
         self.context.coordinator.intercept_execution(request, execution).await
     }

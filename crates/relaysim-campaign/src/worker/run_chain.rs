@@ -1,9 +1,9 @@
-//! Executes the short runs of one core back to back, and delivers their results together.
+//! Executes the short runs of one core back to back, and delivers their passes together.
 //!
 //! A run evicts the worker's code and data from the processor's caches, so the processing of one result takes three
 //! times as long as that of each in a series (journal/fork-server.md).
 
-use relaysim_runner::{AttemptError, Cancellation, Execution};
+use relaysim_runner::{AttemptError, Cancellation, EncodedExecution};
 use std::collections::VecDeque;
 use std::mem::take;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -12,9 +12,9 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio_util::sync::CancellationToken;
 
 /// After this time, the results so far are delivered, and each remaining run waits for any core.
-const MAX_CHAIN_DURATION: Duration = Duration::from_millis(500);
+const MAX_CHAIN_DURATION: Duration = Duration::from_millis(1250);
 
-type RunResult = Result<Execution, AttemptError>;
+type RunResult = Result<EncodedExecution, AttemptError>;
 
 struct Job {
     execute: Box<dyn FnOnce() -> RunResult + Send>,
@@ -98,7 +98,11 @@ impl RunChain {
         let mut task = tokio::task::spawn_blocking(move || {
             while let Some(Job { execute, sender }) = chain.take_job() {
                 let result = execute();
+                let is_failure = result.as_ref().is_ok_and(EncodedExecution::is_failure);
                 chain.lock_state().results.push((sender, result));
+                if is_failure {
+                    chain.deliver_results();
+                }
             }
             drop(permit);
         });
@@ -123,7 +127,7 @@ mod tests {
     use relaysim_format::RunSummary;
 
     fn create_result() -> RunResult {
-        Ok(Execution::new(RunSummary::from_usage_error(String::new())))
+        Ok(relaysim_runner::Execution::new(RunSummary::from_usage_error(String::new())).into())
     }
 
     fn run_until_cancelled(cancellation: &Cancellation) -> RunResult {
@@ -146,6 +150,20 @@ mod tests {
                 };
                 tokio::join!(execute_short_run(), later)
             } => assert!(earlier.is_ok() && later.is_ok()),
+            _ = chain.execute_run(&token, run_until_cancelled) => panic!("the long run has ended"),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failure_does_not_wait_for_the_chain() {
+        let (chain, token) = (RunChain::new(Semaphore::new(1).into()), CancellationToken::new());
+        let result = relaysim_format::Failure::new(relaysim_format::FailureKind::Panic, "").into();
+        let failure =
+            relaysim_runner::Execution::new(RunSummary { result, ..RunSummary::from_usage_error(String::new()) });
+        // The paused clock does not advance while the second run blocks, so the chain's timeout delivers nothing.
+        tokio::select! {
+            biased;
+            result = chain.execute_run(&token, |_| Ok(failure.into())) => assert!(result.unwrap().is_failure()),
             _ = chain.execute_run(&token, run_until_cancelled) => panic!("the long run has ended"),
         }
     }

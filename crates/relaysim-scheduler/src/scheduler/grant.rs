@@ -17,7 +17,7 @@ const MIN_TRIAL_POLL_INTERVAL: Duration = Duration::from_millis(40);
 const TRIAL_PLANNING_TIME_MS: i64 = 2000;
 /// Limits the polls of all idle workers together to 1,000 per second.
 const POLL_INTERVAL_PER_WORKER: Duration = Duration::from_millis(1);
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(500);
+const MIN_BATCH_INTERVAL: Duration = Duration::from_secs(1);
 /// Limits the batches that are sent before the end of their leases to 100 per second.
 const BATCH_INTERVAL_PER_WORKER: Duration = Duration::from_millis(10);
 /// Longer runs go only to a core that is idle.
