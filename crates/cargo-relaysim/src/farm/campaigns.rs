@@ -88,7 +88,7 @@ pub async fn prune_campaigns(arguments: PruneArguments) -> CommandResult {
     let (mut campaign_count, mut build_count, mut pass_count) = (0, 0, 0);
     loop {
         let removal = client.prune_campaigns(policy).await?;
-        campaign_count += removal.campaign_ids.len();
+        campaign_count += removal.campaign_ids.len().saturating_sub(removal.list_count);
         build_count += removal.build_count;
         pass_count += removal.pass_count;
         if removal.is_complete {

@@ -53,6 +53,9 @@ pub struct Removal {
     /// The removed campaigns.
     #[serde(rename = "submission_ids")]
     pub campaign_ids: Vec<CampaignId>,
+    /// The number of those that are lists of trials, which users do not see as campaigns.
+    #[serde(default)]
+    pub list_count: usize,
     /// The number of removed builds.
     pub build_count: usize,
     /// The number of passing verdicts that were deleted from kept campaigns.
@@ -116,7 +119,7 @@ impl Ledger {
         if self.dialect.vacuum_pragma.is_some() && transaction.delete_pruned_rows().await? {
             return transaction.commit().await.map(|()| removal);
         }
-        removal.campaign_ids = transaction.unlink_result_sets(cutoff_ms, policy.keeps_failures).await?;
+        transaction.unlink_result_sets(cutoff_ms, policy.keeps_failures, &mut removal).await?;
         if removal.campaign_ids.is_empty()
             && policy.drops_passes
             && let Some(pass_count) = transaction.drop_passes(cutoff_ms).await?
@@ -194,14 +197,16 @@ impl WriteTransaction {
         Ok(query.bind(cutoff_ms).fetch_optional(&mut *self.connection).await?)
     }
 
-    /// Deletes the campaigns of some result sets that stopped before `cutoff_ms`, and returns them.
+    /// Deletes the campaigns of some result sets that stopped before `cutoff_ms`, and adds them to `removal`.
     async fn unlink_result_sets(
         &mut self,
         cutoff_ms: i64,
         keeps_failures: bool,
-    ) -> Result<Vec<CampaignId>, CampaignError> {
-        let query = sqlx::query_scalar::<_, i64>(AssertSqlSafe(format!(
-            "{OLD_RESULT_SETS_QUERY} AND ($2 = 0 OR result_set_id IN (SELECT id FROM result_sets WHERE has_trials = 1)
+        removal: &mut Removal,
+    ) -> Result<(), CampaignError> {
+        let query = sqlx::query_as::<_, (i64, i64)>(AssertSqlSafe(format!(
+            "SELECT id, has_trials FROM result_sets WHERE id IN
+             ({OLD_RESULT_SETS_QUERY} AND ($2 = 0 OR result_set_id IN (SELECT id FROM result_sets WHERE has_trials = 1)
              OR MAX(failed_count) = 0 AND result_set_id NOT IN (
                  SELECT result_set_id FROM verdict_mismatches UNION SELECT result_set_id FROM damaged_verdicts
                  UNION SELECT id FROM inactive_result_sets WHERE has_unconfirmed_failure = 1
@@ -209,17 +214,20 @@ impl WriteTransaction {
                  SELECT campaigns.result_set_id FROM campaigns JOIN verdict_mismatches AS kept
                  ON bundle_key LIKE 'failures/' || campaigns.result_set_id || '/%' OR bundle_key LIKE 'provisional/' || id || '/%'
                  WHERE $2 = 1 OR kept.result_set_id NOT IN ({OLD_RESULT_SETS_QUERY})
-             ) AND result_set_id NOT IN ({NEEDED_LISTS_QUERY}) ORDER BY result_set_id LIMIT {MAX_STEP_ITEM_COUNT}",
+             ) AND result_set_id NOT IN ({NEEDED_LISTS_QUERY}) ORDER BY result_set_id LIMIT {MAX_STEP_ITEM_COUNT}) ORDER BY id",
         )));
-        let (mut campaign_ids, mut row_count) = (Vec::new(), 0);
-        for id in query.bind(cutoff_ms).bind(i64::from(keeps_failures)).fetch_all(&mut *self.connection).await? {
+        let mut row_count = 0;
+        for (id, has_trials) in
+            query.bind(cutoff_ms).bind(i64::from(keeps_failures)).fetch_all(&mut *self.connection).await?
+        {
             if row_count < MAX_DELETED_ROW_COUNT {
                 let (unlinked_ids, deleted_row_count) = self.unlink_result_set(id).await?;
-                campaign_ids.extend(unlinked_ids);
+                removal.list_count += if has_trials == 1 { unlinked_ids.len() } else { 0 };
+                removal.campaign_ids.extend(unlinked_ids);
                 row_count += deleted_row_count;
             }
         }
-        Ok(campaign_ids)
+        Ok(())
     }
 
     /// Deletes the campaigns of `result_set_id`, their canaries and its first rows. Returns them and the number of rows.

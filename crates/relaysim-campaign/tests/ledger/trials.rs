@@ -81,3 +81,16 @@ async fn empty_list_is_refused() {
     let error = Fixture::new(LONG_LEASES).await.submit_trials(&[], "key").await.unwrap_err();
     assert_eq!(error.to_string(), "the list has 0 trials, expected 1 to 100000");
 }
+
+#[tokio::test]
+async fn prune_counts_lists_apart_from_campaigns() {
+    let fixture = Fixture::new(LONG_LEASES).await;
+    fixture.submit_trials(&create_trials(2), "key").await.unwrap();
+    fixture.submit_seeds("0").await;
+    fixture.pass_available_seeds("a").await;
+    let (mut removal, policy) = (relaysim_campaign::Removal::default(), RetentionPolicy::default());
+    while removal == Default::default() {
+        removal = fixture.ledger.prune_campaigns(policy).await.unwrap();
+    }
+    assert_eq!((removal.campaign_ids.len(), removal.list_count), (2, 1));
+}
