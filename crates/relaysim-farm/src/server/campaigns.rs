@@ -161,7 +161,9 @@ pub(super) async fn read_verdicts(
                 return Ok(VerdictPage { verdicts, progress, pass_totals, cursor, is_last });
             }
             tokio::time::sleep(poll_interval).await;
-            poll_interval = MAX_POLL_INTERVAL.min(poll_interval * 3 / 2);
+            // The first result of a round of trials is late by about an eighth of its wait.
+            poll_interval =
+                MAX_POLL_INTERVAL.min(if sums_passes { poll_interval * 3 / 2 } else { poll_interval * 9 / 8 });
         }
     });
     Ok(page.await.map(Json)?)
