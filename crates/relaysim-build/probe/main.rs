@@ -132,7 +132,18 @@ fn add_instrumentation_flags(arguments: &mut Vec<OsString>) -> Option<String> {
 /// with different flags replace each other's artifacts.
 fn remap_mirror_paths(arguments: &mut Vec<OsString>) {
     let directory = env::var_os("RELAYSIM_MIRROR_DIRECTORY").filter(|_| arguments.contains(&"--cfg=relaysim".into()));
-    arguments.extend(directory.map(|directory| format!("--remap-path-prefix={}=/", directory.display()).into()));
+    let Some(directory) = directory else { return };
+    // The facade of `core` recognizes the second slash at compile time.
+    let root = if has_unobserved_atomics() { "//" } else { "/" };
+    arguments.extend((root != "/").then(|| format!("--remap-path-prefix=/={root}").into()));
+    arguments.push(format!("--remap-path-prefix={}={root}", directory.display()).into());
+}
+
+/// Whether no loop waits with the locks and atomics of this crate, and their number differs between executions of a seed.
+fn has_unobserved_atomics() -> bool {
+    let package = env::var("CARGO_PKG_NAME").unwrap_or_default();
+    let is_simulator = package.split('-').next() == Some("relaysim");
+    is_simulator || ["tokio-facade", "log", "tracing", "tracing-core"].contains(&package.as_str())
 }
 
 fn create_command(arguments: &[OsString]) -> Command {

@@ -29,9 +29,16 @@ const TRAPPED_MNEMONICS: &[Mnemonic] = {
 const FLOAT_FORMATTER_PREFIX: &str = "__printf_fp";
 /// glibc's return from a signal handler, which the guard's own handler needs.
 const SIGNAL_RETURN_SYMBOL: &str = "__restore_rt";
+/// glibc's functions that take the jitter of an adaptive mutex from the low bits of `rdtsc`. Their aliases start with `_`.
+const MUTEX_FUNCTIONS: [&str; 2] = ["pthread_mutex_lock", "pthread_mutex_cond_lock"];
 const TWO_BYTE_NOP: [u8; 2] = [0x66, 0x90];
+/// `mov al, 0`, which like `rdtsc` changes no flag.
+const CLEAR_LOW_BYTE: [u8; 2] = [0xb0, 0];
 
-/// Fills the guard's table of instructions in the executable at `path`, and removes the `pause` instructions of Rust. A second call changes nothing.
+/// The file offset of an instruction, and its replacement.
+type Replacement = (u64, [u8; 2]);
+
+/// Fills the guard's table of instructions in the executable at `path`, and replaces those that need no trap. A second call changes nothing.
 pub fn record_instruction_sites(path: &Path) -> Result<(), BuildError> {
     write_table(path).with_path("record the instruction addresses of", path)
 }
@@ -49,11 +56,10 @@ fn write_table(path: &Path) -> io::Result<()> {
     if !contents[offset as usize..].starts_with(&[0; 4]) {
         return Ok(());
     }
-    let (sites, pause_offsets) = find_sites(&executable);
+    let (sites, replacements) = find_sites(&executable);
     let [table, prefetch_table] = sites.map(|sites| Vec::from_iter(sites.into_iter().flat_map(u32::to_le_bytes)));
-    // No other thread runs during a spin loop, so its `pause` only takes time.
     crate::filesystem::edit_executable(path, |file| {
-        pause_offsets.into_iter().try_for_each(|offset| file.write_all_at(&TWO_BYTE_NOP, offset))
+        replacements.into_iter().try_for_each(|(offset, bytes)| file.write_all_at(&bytes, offset))
     })?;
     if let Some((offset, size)) = executable.section_by_name(PREFETCH_SECTION).and_then(|section| section.file_range())
     {
@@ -138,20 +144,20 @@ fn locate_prefetch_operand(section: &object::Section<'_, '_>, instruction: &Inst
     Some(instruction.ip32() + (bytes.windows(2).position(|pair| pair == OPCODE)? + OPCODE.len()) as u32)
 }
 
-/// Returns the sorted entries of [`TABLE_SECTION`] and of [`PREFETCH_SECTION`], and the file offset of each `pause`.
+/// Returns the sorted entries of [`TABLE_SECTION`] and of [`PREFETCH_SECTION`], and the instructions to replace.
 ///
 /// Decodes from each function's symbol to its end or the next symbol. A label in assembly can precede a table of
 /// constants, so it is decoded only if other code continues at it or branches to it.
-fn find_sites(executable: &object::File<'_>) -> ([Vec<u32>; 2], Vec<u64>) {
+fn find_sites(executable: &object::File<'_>) -> ([Vec<u32>; 2], Vec<Replacement>) {
     use Mnemonic::{Hlt, Int3, Jmp, Nop, Ret, Ud2};
-    let (mut sites, mut prefetch_sites, mut pause_offsets) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut sites, mut prefetch_sites, mut replacements) = (Vec::new(), Vec::new(), Vec::new());
     for section in executable.sections().filter(|section| section.kind() == SectionKind::Text) {
         let symbols = executable.symbols().filter(|symbol| symbol.section_index() == Some(section.index()));
         let mut symbols = Vec::from_iter(symbols);
         symbols.sort_by_cached_key(|symbol| (symbol.address(), !is_function(symbol)));
         symbols.dedup_by_key(|symbol| symbol.address());
         let ends = symbols.iter().skip(1).map(ObjectSymbol::address).chain([section.address() + section.size()]);
-        let mut rust_addresses = BTreeSet::new();
+        let (mut rust_addresses, mut mutex_addresses) = (BTreeSet::new(), BTreeSet::new());
         // Both hold the address and the size of ranges that have not been decoded.
         let (mut code_ranges, mut labels) = (Vec::new(), BTreeMap::new());
         for (symbol, end) in symbols.iter().zip(ends).filter(|(symbol, _)| symbol.name() != Ok(SIGNAL_RETURN_SYMBOL)) {
@@ -160,6 +166,9 @@ fn find_sites(executable: &object::File<'_>) -> ([Vec<u32>; 2], Vec<u64>) {
                 code_ranges.push((symbol.address(), size));
                 rust_addresses
                     .extend(symbol.name().is_ok_and(|name| name.starts_with("_R")).then_some(symbol.address()));
+                if symbol.name().is_ok_and(|name| MUTEX_FUNCTIONS.contains(&name.trim_start_matches('_'))) {
+                    mutex_addresses.insert(symbol.address());
+                }
                 if symbol.name().is_ok_and(|name| name.starts_with(FLOAT_FORMATTER_PREFIX)) {
                     decode_function(&section, symbol.address(), size, |instruction| {
                         sites.extend(is_zero_count(instruction).then_some(instruction.ip32()));
@@ -173,11 +182,16 @@ fn find_sites(executable: &object::File<'_>) -> ([Vec<u32>; 2], Vec<u64>) {
             let (mut can_continue, mut end, is_rust) = (true, address, rust_addresses.contains(&address));
             decode_function(&section, address, size, |instruction| {
                 prefetch_sites.extend(locate_prefetch_operand(&section, instruction).filter(|_| is_rust));
-                if is_rust && instruction.code() == Code::Pause && instruction.len() == TWO_BYTE_NOP.len() {
-                    pause_offsets
-                        .extend(section.file_range().map(|(start, _)| start + instruction.ip() - section.address()));
-                }
-                if is_trapped(instruction) && !(is_rust && instruction.code() == Code::Pause) {
+                let replacement = match instruction.code() {
+                    // No other thread runs during a spin loop, so its `pause` only takes time.
+                    Code::Pause if is_rust => Some(TWO_BYTE_NOP),
+                    Code::Rdtsc if mutex_addresses.contains(&address) => Some(CLEAR_LOW_BYTE),
+                    _ => None,
+                };
+                if let Some(bytes) = replacement {
+                    let range = section.file_range().filter(|_| instruction.len() == bytes.len());
+                    replacements.extend(range.map(|(start, _)| (start + instruction.ip() - section.address(), bytes)));
+                } else if is_trapped(instruction) {
                     sites.push(instruction.ip32());
                 } else if let target @ 1.. = instruction.near_branch_target() {
                     code_ranges.extend(labels.remove_entry(&target));
@@ -192,5 +206,5 @@ fn find_sites(executable: &object::File<'_>) -> ([Vec<u32>; 2], Vec<u64>) {
     }
     sites.sort_unstable();
     prefetch_sites.sort_unstable();
-    ([sites, prefetch_sites], pause_offsets)
+    ([sites, prefetch_sites], replacements)
 }

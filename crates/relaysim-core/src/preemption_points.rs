@@ -17,6 +17,9 @@ pub fn handle_preemption_point(index: usize, site: &'static Location<'static>, a
     if index == ITERATION_INDEX {
         return with_idle_world(|world| world.executor.count_iterations()).unwrap_or(());
     }
+    if with_idle_world(|world| world.executor.may_spin() && !world.executor.has_preemption_points()) == Some(true) {
+        return count_read(site);
+    }
     match count_spin(Some(address)) {
         Spin::Unlikely => {}
         Spin::Possible { interval } => return with_world(|world| world.executor.restart_countdown(index, interval)),
@@ -89,8 +92,8 @@ pub fn handle_spin() {
     }
 }
 
-/// Counts a lock or a synchronizing read at `site` of a dependency, with which a loop without a spin hint may wait.
-pub fn handle_dependency_read(site: &'static Location<'static>) {
+/// Counts a lock or an atomic read at `site` of a dependency or a client, with which a loop without a spin hint may wait.
+pub fn count_read(site: &'static Location<'static>) {
     let count_read = |World { executor, timeline, .. }: &mut World| {
         executor.may_spin() && executor.count_dependency_read(timeline.counters.poll_count, site)
     };
@@ -102,9 +105,7 @@ pub fn handle_dependency_read(site: &'static Location<'static>) {
 #[inline]
 fn count_spin(address: Option<usize>) -> Spin {
     let count_spin = |World { executor, timeline, .. }: &mut World| {
-        // The countdowns of the test's own code are not those of its process.
-        (executor.may_spin() && (address.is_none() || executor.has_preemption_points()))
-            .then(|| executor.count_spin(timeline.counters.poll_count, address))
+        executor.may_spin().then(|| executor.count_spin(timeline.counters.poll_count, address))
     };
     with_idle_world(count_spin).flatten().unwrap_or(Spin::Unlikely)
 }

@@ -45,7 +45,7 @@ pub fn install_preemption_points() -> PreemptionPoints {
     let handlers = facade::Handlers {
         handle_point: preemption_points::handle_preemption_point,
         handle_spin: preemption_points::handle_spin,
-        handle_dependency_read: preemption_points::handle_dependency_read,
+        handle_dependency_read: preemption_points::count_read,
     };
     // SAFETY: only the harness calls this function, and the core stores only addresses of its countdowns.
     let countdowns = unsafe { facade::install_handlers(handlers) };

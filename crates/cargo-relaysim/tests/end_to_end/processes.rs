@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 
 use serde_json::Value;
 
-use crate::fixture::Project;
+use crate::fixture::{Project, format_package};
 use relaysim_shared_fixture::share_fixture;
 
 const SEED_COUNT: usize = 40;
@@ -14,6 +14,7 @@ libc = "0.2"
 log = "0.4"
 parking_lot = "0.12"
 signal-hook = "0.3"
+spin-flag.path = "../spin-flag"
 tracing = "0.1"
 tracing-subscriber = "0.3"
 [package.metadata.relaysim]
@@ -65,6 +66,7 @@ fn list_unexpected_outcomes() -> BTreeMap<String, BTreeSet<String>> {
     let manifest = project.read_file("Cargo.toml").replace("\"full\"", "\"full\", \"test-util\"");
     project.write_file("Cargo.toml", manifest + MANIFEST_SUFFIX);
     project.write_file("src/bin/service.rs", include_str!("sources/processes/service.rs"));
+    project.write_package("../spin-flag", format_package("spin-flag"), include_str!("sources/processes/spin_flag.rs"));
     SOURCES.iter().for_each(|(name, source)| _ = project.write_file(&format!("tests/sim/{name}.rs"), source));
     let output = project.run_campaign(&[&format!("--seeds=0..{SEED_COUNT}")]).assert_exit_code(1);
     let (verdicts, mut outcomes) = (output.parse_verdicts(), BTreeMap::<_, BTreeSet<_>>::new());

@@ -271,6 +271,7 @@ impl Executor {
             let counts = &mut self.preemption.dependency_reads.1;
             counts.reserve(MAX_READ_SITE_COUNT - counts.len());
             points.has_preempted_thread.store(self.preemption.thread_count > 0, Relaxed);
+            self.report_test_points(self.preemption.thread_count > 0);
         }
     }
 
@@ -373,7 +374,7 @@ impl Executor {
         }
         let count = counts.entry(std::ptr::from_ref(site).addr()).or_default();
         *count = (*count + 1) % MAX_LOOP_OPERATION_COUNT;
-        *count == 0 && !is_simulator_site(site) && !self.list_preempted_tasks(self.current_incarnation, true).is_empty()
+        *count == 0 && !self.list_preempted_tasks(self.current_incarnation, true).is_empty()
     }
 
     /// Explains a failure that a preemption can cause in correct code: an unseen spin loop, or a `RefCell` of two threads.
@@ -535,10 +536,4 @@ impl Executor {
         self.preemption.urgent_tasks.extend(&tasks);
         !tasks.is_empty()
     }
-}
-
-/// Whether `site` is in a crate of the simulator, whose locks protect state that all threads use.
-fn is_simulator_site(site: &Location<'_>) -> bool {
-    let directory = site.file().rsplit_once("/src/").and_then(|(path, _)| path.rsplit('/').next());
-    directory.is_some_and(|name| name.starts_with("relaysim"))
 }

@@ -25,6 +25,8 @@ pub(crate) const CLOCK_SITE_INDEX: usize = COUNTDOWN_COUNT;
 pub(super) const INITIAL_TABLE: u32 = 0;
 /// The index of those of the test's own code, whose values have no effect.
 const UNUSED_TABLE: u32 = 1;
+/// The index of those that replace them while a thread is preempted, so that a loop in a client is seen. They stay 0.
+const REPORTING_TABLE: u32 = 2;
 
 /// The interleaved countdowns of `STRIDE` processes. With a cache line per process and site, most points would miss the cache.
 type CountdownBlock = [AtomicU16; COUNTDOWN_COUNT * STRIDE];
@@ -34,15 +36,17 @@ pub(super) struct CountdownTables {
     /// Each starts at the first countdown of one process.
     tables: Vec<&'static [AtomicU16]>,
     free_indices: Vec<u32>,
+    /// The tables at [`UNUSED_TABLE`] and [`REPORTING_TABLE`] are exchanged.
+    reports_test_points: bool,
 }
 
 impl Default for CountdownTables {
     fn default() -> Self {
         // A process has one run with points, which touches only the pages of its sites.
         static FIRST_BLOCK: CountdownBlock = [const { AtomicU16::new(0) }; _];
-        let mut tables = Self { tables: Vec::new(), free_indices: Vec::new() };
+        let mut tables = Self { tables: Vec::new(), free_indices: Vec::new(), reports_test_points: false };
         tables.add_block(&FIRST_BLOCK);
-        tables.free_indices.retain(|&index| index > UNUSED_TABLE);
+        tables.free_indices.retain(|&index| index > REPORTING_TABLE);
         tables
     }
 }
@@ -149,6 +153,20 @@ impl Executor {
         }
     }
 
+    /// Sets whether each point of the test's own code calls the simulator.
+    pub(super) fn report_test_points(&mut self, is_enabled: bool) {
+        let (countdowns, Some(points)) = (&mut self.preemption.countdowns, self.hooks.preemption_points) else {
+            return;
+        };
+        if std::mem::replace(&mut countdowns.reports_test_points, is_enabled) != is_enabled {
+            let old_table = countdowns.tables[UNUSED_TABLE as usize];
+            countdowns.tables.swap(UNUSED_TABLE as usize, REPORTING_TABLE as usize);
+            if points.countdowns.load(Relaxed).addr() == old_table.as_ptr().addr() {
+                self.select_table(UNUSED_TABLE);
+            }
+        }
+    }
+
     /// Exempts `owner`, which runs the test's own code, from preemption at points.
     pub(crate) fn disable_preemption_points(&mut self, owner: IncarnationId) {
         self.incarnations[owner.index()].countdown_table_index = UNUSED_TABLE;
@@ -182,7 +200,8 @@ impl Executor {
     /// Returns the table of the running code, whose countdown at `index` has expired, unless that code has no points.
     fn find_expired_table(&mut self, index: usize) -> Option<u32> {
         if !self.has_preemption_points() {
-            self.preemption.countdowns.set_countdown(UNUSED_TABLE, index, u16::MAX);
+            let countdowns = &self.preemption.countdowns;
+            countdowns.set_countdown(UNUSED_TABLE, index, if countdowns.reports_test_points { 0 } else { u16::MAX });
             return None;
         }
         let table_index = &mut self.incarnations[self.current_incarnation.index()].countdown_table_index;

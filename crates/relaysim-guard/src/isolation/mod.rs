@@ -30,6 +30,7 @@ pub use foreign_reference::describe_foreign_reference;
 pub(crate) use lazy_guard::record_block;
 pub use libraries::add_library_statics;
 pub(crate) use stubs::preserve_stub_slots;
+pub(crate) use threads::read_thread_id;
 
 use crate::failure::fail_run;
 use crate::memory::heaps::with_side_heap;

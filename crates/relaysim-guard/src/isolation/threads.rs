@@ -32,6 +32,12 @@ unsafe extern "C" {
     fn _dl_get_tls_static_info(size: &mut usize, alignment: &mut usize);
 }
 
+/// Returns the ID that glibc stores in the mutexes of the running thread.
+pub(crate) fn read_thread_id() -> u32 {
+    // SAFETY: `pthread_self` returns the address of a live `struct pthread`.
+    unsafe { ((libc::pthread_self() as usize + THREAD_ID_OFFSET) as *const u32).read() }
+}
+
 #[derive(Clone, Copy)]
 #[repr(align(32))]
 struct Thread {
@@ -101,7 +107,7 @@ impl Threads {
         let dtv_pointer_address = read_thread_pointer() + DTV_POINTER_OFFSET;
         // SAFETY: the block is part of the mapped stack, and glibc has allocated the DTV with that number of entries.
         let mut template = unsafe {
-            let thread_id = ((control_block + THREAD_ID_OFFSET) as *const u32).read() as usize;
+            let thread_id = read_thread_id() as usize;
             assert_eq!(call_kernel(libc::SYS_gettid, []).ok(), Some(thread_id), "glibc's struct pthread has changed");
             let dtv = (dtv_pointer_address as *const *const u8).read().sub(DTV_ENTRY_SIZE);
             let dtv = std::slice::from_raw_parts(dtv, (dtv.cast::<usize>().read() + 2) * DTV_ENTRY_SIZE);

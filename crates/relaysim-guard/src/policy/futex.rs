@@ -3,10 +3,11 @@
 use super::CallResult;
 use super::clock::{convert_timespec, read_clock};
 use super::escape::Escape;
-use crate::isolation::{find_parking_key, get_futex_key};
+use crate::isolation::{find_parking_key, get_futex_key, read_thread_id};
 use crate::memory::heaps::can_suspend_stack;
 use crate::state;
 use libc::{FUTEX_CMD_MASK, FUTEX_WAIT, FUTEX_WAIT_BITSET, FUTEX_WAKE, FUTEX_WAKE_BITSET};
+use libc::{FUTEX_LOCK_PI, FUTEX_LOCK_PI2, FUTEX_TID_MASK, FUTEX_TRYLOCK_PI, FUTEX_UNLOCK_PI, FUTEX_WAITERS};
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -15,7 +16,7 @@ use std::time::Duration;
 const CONTENDED_MUTEX: u32 = 2;
 
 /// # Safety
-/// If `operation` is a wait, `address` must point to a futex word, and `timeout` must be null or valid.
+/// Unless `operation` is a wake, `address` must point to a futex word, and `timeout` must be null or valid.
 pub unsafe fn emulate_futex(
     address: usize,
     operation: c_int,
@@ -23,22 +24,59 @@ pub unsafe fn emulate_futex(
     timeout: *const libc::timespec,
 ) -> CallResult {
     match operation & FUTEX_CMD_MASK {
-        FUTEX_WAKE | FUTEX_WAKE_BITSET => {
-            Ok(state::get_active_hooks().map_or(0, |hooks| (hooks.wake_futex)(get_futex_key(address), value as usize)))
-        }
+        FUTEX_WAKE | FUTEX_WAKE_BITSET => Ok(wake_waiters(address, value as usize)),
         // SAFETY: the caller guarantees the address.
         FUTEX_WAIT | FUTEX_WAIT_BITSET => match unsafe { AtomicU32::from_ptr(address as *mut u32) } {
             word if word.load(Relaxed) != value => Err(libc::EAGAIN),
             // SAFETY: the caller guarantees the timeout.
             word => wait_until_woken(word, unsafe { timeout.as_ref() }.map(|&time| convert_timeout(operation, time))),
         },
+        // SAFETY: the caller guarantees the address and the timeout.
+        FUTEX_LOCK_PI | FUTEX_LOCK_PI2 | FUTEX_TRYLOCK_PI | FUTEX_UNLOCK_PI => unsafe {
+            emulate_owned_futex(AtomicU32::from_ptr(address as *mut u32), operation, timeout)
+        },
         command => Escape::SystemCall.report(format_args!("futex operation {command}")),
     }
 }
 
+/// Serves a mutex with priority inheritance, whose `word` has the ID of its owner. Threads have no priorities.
+///
+/// # Safety
+/// If `operation` is a wait, `timeout` must be null or valid.
+#[cold]
+unsafe fn emulate_owned_futex(word: &AtomicU32, operation: c_int, timeout: *const libc::timespec) -> CallResult {
+    let (command, thread_id) = (operation & FUTEX_CMD_MASK, read_thread_id());
+    loop {
+        match (command, word.load(Relaxed) & FUTEX_TID_MASK) {
+            (FUTEX_UNLOCK_PI, owner_id) if owner_id != thread_id => return Err(libc::EPERM),
+            (FUTEX_UNLOCK_PI, _) => {
+                word.store(0, Relaxed);
+                wake_waiters(word.as_ptr().addr(), 1);
+                return Ok(0);
+            }
+            (_, 0) => {
+                // Other threads may still wait, so the release must be a system call.
+                word.fetch_or(thread_id | FUTEX_WAITERS, Relaxed);
+                return Ok(0);
+            }
+            (_, owner_id) if owner_id == thread_id => return Err(libc::EDEADLK),
+            (FUTEX_TRYLOCK_PI, _) => return Err(libc::EAGAIN),
+            _ => {
+                word.fetch_or(FUTEX_WAITERS, Relaxed);
+                // SAFETY: the caller guarantees the timeout.
+                wait_until_woken(word, unsafe { timeout.as_ref() }.map(|&time| convert_timeout(operation, time)))?;
+            }
+        }
+    }
+}
+
+fn wake_waiters(address: usize, max_count: usize) -> usize {
+    state::get_active_hooks().map_or(0, |hooks| (hooks.wake_futex)(get_futex_key(address), max_count))
+}
+
 #[cfg(target_arch = "x86_64")]
 pub fn is_wait(operation: c_int) -> bool {
-    matches!(operation & FUTEX_CMD_MASK, FUTEX_WAIT | FUTEX_WAIT_BITSET)
+    matches!(operation & FUTEX_CMD_MASK, FUTEX_WAIT | FUTEX_WAIT_BITSET | FUTEX_LOCK_PI | FUTEX_LOCK_PI2)
 }
 
 /// Returns the time that remains of a wait whose timeout argument is `time`.
@@ -46,8 +84,9 @@ fn convert_timeout(operation: c_int, time: libc::timespec) -> Duration {
     if !state::get_active_hooks().is_some_and(|hooks| (hooks.is_std_virtualized)()) {
         Escape::ThreadSleep.report("a blocking call with a timeout");
     }
-    let clock = if operation & libc::FUTEX_CLOCK_REALTIME == 0 { libc::CLOCK_MONOTONIC } else { libc::CLOCK_REALTIME };
-    let is_absolute = operation & FUTEX_CMD_MASK == FUTEX_WAIT_BITSET;
+    let is_real_time = operation & libc::FUTEX_CLOCK_REALTIME != 0 || operation & FUTEX_CMD_MASK == FUTEX_LOCK_PI;
+    let clock = if is_real_time { libc::CLOCK_REALTIME } else { libc::CLOCK_MONOTONIC };
+    let is_absolute = operation & FUTEX_CMD_MASK != FUTEX_WAIT;
     convert_timespec(time).saturating_sub(if is_absolute { read_clock(clock) } else { Duration::ZERO })
 }
 

@@ -139,9 +139,18 @@ pub(super) fn emulate_site(mut decoder: Decoder<'_>) {
             decoder.registers.gregs[REG_RAX as usize] = if cfg!(target_feature = "avx") { 0b111 } else { 0b11 };
             decoder.registers.gregs[REG_RDX as usize] = 0;
         }
+        // glibc reads the counter only for the jitter of an adaptive mutex. The build replaces that read in a static glibc.
+        0x31 if is_in_shared_libc(decoder.registers.gregs[REG_RIP as usize] as usize) => {
+            [REG_RAX, REG_RDX].into_iter().for_each(|index| decoder.registers.gregs[index as usize] = 0);
+        }
         _ => Escape::HardwareClock.report("a timestamp counter instruction"),
     }
     decoder.finish_instruction();
+}
+
+fn is_in_shared_libc(address: usize) -> bool {
+    let objects = get_objects().iter().filter(|object| object.get_stem() == "libc");
+    objects.flat_map(|object| object.list_segments(libc::PT_LOAD, libc::PF_X)).any(|range| range.contains(&address))
 }
 
 /// Executes a `tzcnt` of 64 bits. Without BMI1 it would be `bsf`, which has another result for 0.

@@ -6,15 +6,14 @@ use core::sync::atomic as real;
 pub use core::sync::atomic::*;
 use core::{fmt, ops, ptr};
 
-/// A loop can wait with the operations that name their `$read_order`.
 macro_rules! forward_operations {
-    ($($name:ident$(<$function:ident: $bound:path>)?($($parameter:ident: $type:ty),*) -> $output:ty $(, $read_order:ident)?;)*) => {$(
+    ($($name:ident$(<$function:ident: $bound:path>)?($($parameter:ident: $type:ty),*) -> $output:ty;)*) => {$(
         /// As in core.
         #[inline(always)]
         #[track_caller]
         #[allow(deprecated)]
         pub fn $name$(<$function: $bound>)?(&self, $($parameter: $type),*) -> $output {
-            reach_atomic_point(ptr::from_ref(self).addr(), ($($read_order,)? Ordering::Relaxed,).0);
+            reach_atomic_point(ptr::from_ref(self).addr(), size_of::<$output>() > 0);
             self.0.$name($($parameter),*)
         }
     )*};
@@ -63,12 +62,12 @@ macro_rules! define_atomic {
             }
 
             forward_operations! {
-                load(order: Ordering) -> $value, order;
+                load(order: Ordering) -> $value;
                 store(value: $value, order: Ordering) -> ();
-                swap(value: $value, order: Ordering) -> $value, order;
+                swap(value: $value, order: Ordering) -> $value;
                 compare_and_swap(current: $value, new: $value, order: Ordering) -> $value;
-                compare_exchange(current: $value, new: $value, success: Ordering, failure: Ordering) -> Result<$value, $value>, success;
-                compare_exchange_weak(current: $value, new: $value, success: Ordering, failure: Ordering) -> Result<$value, $value>, success;
+                compare_exchange(current: $value, new: $value, success: Ordering, failure: Ordering) -> Result<$value, $value>;
+                compare_exchange_weak(current: $value, new: $value, success: Ordering, failure: Ordering) -> Result<$value, $value>;
                 fetch_update<F: FnMut($value) -> Option<$value>>(set: Ordering, fetch: Ordering, update: F) -> Result<$value, $value>;
                 try_update<F: FnMut($value) -> Option<$value>>(set: Ordering, fetch: Ordering, update: F) -> Result<$value, $value>;
                 update<F: FnMut($value) -> $value>(set: Ordering, fetch: Ordering, update: F) -> $value;

@@ -6,7 +6,7 @@
 
 use core::cell::Cell;
 use core::panic::Location;
-use core::sync::atomic::{AtomicBool, AtomicPtr, Ordering, Ordering::Relaxed};
+use core::sync::atomic::{AtomicBool, AtomicPtr, Ordering::Relaxed};
 
 /// The number of countdowns for the sites of a process. Sites with equal hashes share one.
 const SITE_COUNT: usize = 1024;
@@ -22,7 +22,7 @@ pub struct Handlers {
     pub handle_point: fn(usize, &'static Location<'static>, usize),
     /// Called in each iteration of a spin loop.
     pub handle_spin: fn(),
-    /// Receives the site of each lock and synchronizing read of a dependency, while [`HAS_PREEMPTED_THREAD`] is set.
+    /// Receives the site of each lock and atomic read of a dependency, while [`HAS_PREEMPTED_THREAD`] is set.
     pub handle_dependency_read: fn(&'static Location<'static>),
 }
 
@@ -79,22 +79,28 @@ pub fn is_workspace_site(site: &Location<'_>) -> bool {
     !matches!(site.file().as_bytes(), [b'/', ..])
 }
 
+/// Whether `site` is in the simulator or a logging facade, whose paths the build starts with two slashes.
+#[inline(always)]
+fn is_simulator_site(site: &Location<'_>) -> bool {
+    matches!(site.file().as_bytes(), [b'/', b'/', ..])
+}
+
 /// Precedes the acquisition of the lock at `address`.
 #[inline(always)]
 #[track_caller]
 pub fn reach_point(address: usize) {
-    reach_atomic_point(address, Ordering::Acquire);
+    reach_atomic_point(address, true);
 }
 
-/// Precedes an operation on the atomic at `address`. `read_order` is `Relaxed` unless a loop can wait with that operation.
+/// Precedes an operation on the atomic at `address`. A loop can wait only with one that `is_read`.
 #[inline(always)]
 #[track_caller]
-pub fn reach_atomic_point(address: usize, read_order: Ordering) {
+pub fn reach_atomic_point(address: usize, is_read: bool) {
     let site = Location::caller();
     if is_workspace_site(site) {
         let key = site.line() ^ site.column() << 16 ^ (site.file().len() as u32) << 24;
         count_point((key.wrapping_mul(0x9e37_79b1) >> (u32::BITS - SITE_COUNT.ilog2())) as usize, site, address);
-    } else if !matches!(read_order, Relaxed) && HAS_PREEMPTED_THREAD.load(Relaxed) {
+    } else if is_read && !is_simulator_site(site) && HAS_PREEMPTED_THREAD.load(Relaxed) {
         report_dependency_read(site);
     }
 }

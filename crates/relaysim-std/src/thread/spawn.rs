@@ -123,6 +123,7 @@ impl<T> JoinHandle<T> {
 
     /// As in std.
     pub fn is_finished(&self) -> bool {
+        crate::hint::spin_loop();
         Arc::strong_count(&self.output) == 1
     }
 

@@ -29,6 +29,7 @@ impl<T> JoinHandle<T> {
 
     /// Returns whether the task's future has completed or been dropped.
     pub fn is_finished(&self) -> bool {
+        std::hint::spin_loop();
         self.0.is_finished()
     }
 
@@ -73,6 +74,7 @@ impl AbortHandle {
 
     /// Returns whether the task's future has completed or been dropped.
     pub fn is_finished(&self) -> bool {
+        std::hint::spin_loop();
         self.0.is_finished()
     }
 

@@ -113,7 +113,7 @@ impl<T: 'static> JoinSet<T> {
         let entry = self.handles.vacant_entry();
         let waker =
             Waker::from(Arc::new(CompletionWaker { index: entry.key(), completions: self.completions.clone() }));
-        if handle.is_finished() {
+        if handle.0.is_finished() {
             waker.wake();
         } else {
             let poll = Pin::new(&mut handle).poll(&mut Context::from_waker(&waker));

@@ -72,6 +72,61 @@ fn loop_on_a_channel_of_std_passes(sim: &mut Sim) {
     add_busy_receiver(sim, create_channel, |sender| _ = sender.send(()), |receiver| receiver.try_recv().is_ok());
 }
 
+#[relaysim::test]
+fn loop_on_a_relaxed_load_of_a_dependency_passes(sim: &mut Sim) {
+    use spin_flag::Flag;
+    let create_channel = || std::array::repeat(Arc::new(Flag::default())).into();
+    add_busy_receiver(sim, create_channel, |flag: Arc<Flag>| flag.set(), |flag: &mut Arc<Flag>| flag.is_set());
+}
+
+#[relaysim::test]
+fn test_and_set_lock_of_a_dependency_passes(sim: &mut Sim) {
+    add_spinning_tasks(sim, |flag: &spin_flag::Flag| flag.with_lock(reach_points));
+}
+
+#[relaysim::test]
+fn loop_on_the_end_of_a_task_passes(sim: &mut Sim) {
+    add_callers(sim, || {
+        let (sender, mut receiver) = tokio::sync::oneshot::channel::<tokio::task::AbortHandle>();
+        let task = tokio::spawn(async move {
+            let Ok(own_handle) = receiver.try_recv() else { return };
+            tokio::spawn(async move { while !own_handle.is_finished() {} });
+            reach_points();
+        });
+        _ = sender.send(task.abort_handle());
+    });
+}
+
+#[relaysim::test]
+fn loop_on_the_end_of_a_thread_passes(sim: &mut Sim) {
+    sim.virtualize_std();
+    add_callers(sim, || {
+        let (sender, receiver) = std::sync::mpsc::channel::<std::thread::JoinHandle<()>>();
+        let runtime = tokio::runtime::Handle::current();
+        _ = sender.send(std::thread::spawn(move || {
+            let own_handle = receiver.recv().unwrap();
+            runtime.spawn(async move { while !own_handle.is_finished() {} });
+            reach_points();
+        }));
+    });
+}
+
+#[relaysim::test]
+fn loop_on_an_atomic_in_a_client_passes(sim: &mut Sim) {
+    sim.add_client("client", async {
+        for _ in 0..20 {
+            let [state, other] = std::array::repeat(Arc::new(AtomicU64::new(0)));
+            let writer = tokio::spawn(async move {
+                state.store(1, SeqCst);
+                drop(tokio::sync::Mutex::new(()).lock().await);
+                state.store(0, SeqCst);
+            });
+            tokio::try_join!(writer, tokio::spawn(async move { while other.load(SeqCst) == 1 {} }))?;
+        }
+        io::Result::Ok(())
+    });
+}
+
 /// A lock of C whose unlocked state has only zero bytes, after `pthread_spin_init` for a spin lock.
 #[derive(Default)]
 struct NativeLock(UnsafeCell<[u64; 8]>);
@@ -89,6 +144,77 @@ impl NativeLock {
 #[relaysim::test]
 fn mutex_of_c_passes(sim: &mut Sim) {
     add_spinning_tasks(sim, |lock: &NativeLock| lock.hold_lock(libc::pthread_mutex_lock, libc::pthread_mutex_unlock));
+}
+
+type SetAttribute = unsafe extern "C" fn(*mut libc::pthread_mutexattr_t, i32) -> i32;
+
+/// A mutex with attributes, and a condition variable.
+#[derive(Default)]
+struct ConfiguredMutex {
+    mutex: NativeLock,
+    condition: NativeLock,
+    initialization: std::sync::OnceLock<()>,
+    is_held: std::sync::atomic::AtomicBool,
+}
+
+impl ConfiguredMutex {
+    /// Takes the mutex with `lock`, and again at the end of a wait on the condition variable.
+    fn hold_lock(&self, values: &[(SetAttribute, i32)], lock: unsafe extern "C" fn(*mut libc::pthread_mutex_t) -> i32) {
+        let (mutex, condition) = (self.mutex.0.get().cast(), self.condition.0.get().cast());
+        let check_exclusion = || {
+            assert!(!self.is_held.swap(true, SeqCst));
+            self.is_held.store(false, SeqCst);
+        };
+        unsafe {
+            self.initialization.get_or_init(|| {
+                let mut attributes = std::mem::zeroed();
+                values.iter().for_each(|&(set_attribute, value)| assert_eq!(set_attribute(&mut attributes, value), 0));
+                assert_eq!(libc::pthread_mutex_init(mutex, &attributes), 0);
+            });
+            assert_eq!(lock(mutex), 0);
+            libc::pthread_cond_signal(condition);
+            check_exclusion();
+            let result = libc::pthread_cond_timedwait(condition, mutex, &create_deadline(MILLISECOND));
+            assert!([0, libc::ETIMEDOUT].contains(&result), "result={result}");
+            check_exclusion();
+            assert_eq!(libc::pthread_mutex_unlock(mutex), 0);
+        }
+    }
+}
+
+fn create_deadline(timeout: std::time::Duration) -> libc::timespec {
+    let time = std::time::UNIX_EPOCH.elapsed().unwrap() + timeout;
+    libc::timespec { tv_sec: time.as_secs() as _, tv_nsec: time.subsec_nanos().into() }
+}
+
+const PRIORITY_INHERITANCE: (SetAttribute, i32) = (libc::pthread_mutexattr_setprotocol, libc::PTHREAD_PRIO_INHERIT);
+
+#[relaysim::test]
+fn adaptive_mutex_of_c_passes(sim: &mut Sim) {
+    const ADAPTIVE: (SetAttribute, i32) = (libc::pthread_mutexattr_settype, libc::PTHREAD_MUTEX_ADAPTIVE_NP);
+    add_spinning_tasks(sim, |mutex: &ConfiguredMutex| mutex.hold_lock(&[ADAPTIVE], libc::pthread_mutex_lock));
+}
+
+#[relaysim::test]
+fn mutex_with_priority_inheritance_passes(sim: &mut Sim) {
+    add_spinning_tasks(sim, |mutex: &ConfiguredMutex| {
+        mutex.hold_lock(&[PRIORITY_INHERITANCE], libc::pthread_mutex_lock)
+    });
+}
+
+#[relaysim::test]
+fn timed_wait_for_a_robust_mutex_with_priority_inheritance_passes(sim: &mut Sim) {
+    unsafe extern "C" fn lock_with_timeouts(mutex: *mut libc::pthread_mutex_t) -> i32 {
+        let lock = || unsafe { libc::pthread_mutex_timedlock(mutex, &create_deadline(MILLISECOND)) };
+        match unsafe { libc::pthread_mutex_trylock(mutex) } {
+            libc::EBUSY => std::iter::repeat_with(lock).find(|&result| result != libc::ETIMEDOUT).unwrap(),
+            result => result,
+        }
+    }
+    const ROBUST: (SetAttribute, i32) = (libc::pthread_mutexattr_setrobust, libc::PTHREAD_MUTEX_ROBUST);
+    add_spinning_tasks(sim, |mutex: &ConfiguredMutex| {
+        mutex.hold_lock(&[PRIORITY_INHERITANCE, ROBUST], lock_with_timeouts)
+    });
 }
 
 #[relaysim::test]
