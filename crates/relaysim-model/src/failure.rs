@@ -170,6 +170,9 @@ pub struct Failure {
     /// For `memory_limit`: the owner of the most memory, without any size.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory_owner: Option<String>,
+    /// For an `error` that comes from tokio's `timeout`: that call, as `file:line`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout_location: Option<String>,
     /// Code addresses in the build, innermost frame first.
     pub backtrace: Vec<u64>,
     /// The kernel layer of the guard that detected the failure. Without that layer, the failure does not recur.
@@ -211,6 +214,7 @@ impl Failure {
             lock_waiter: None,
             check_subject: None,
             memory_owner: None,
+            timeout_location: None,
             backtrace: Vec::new(),
             required_layer: None,
         }

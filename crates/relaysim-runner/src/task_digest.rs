@@ -29,7 +29,7 @@ pub(crate) fn compute_task_digest(
 }
 
 /// The result stays when the line moves within its function, or gets a duplicate elsewhere.
-fn identify_line(roots: Option<&SourceRoots>, table: &SourceTable, location: &str) -> String {
+pub(crate) fn identify_line(roots: Option<&SourceRoots>, table: &SourceTable, location: &str) -> String {
     if let Some(line) = table.find_fingerprint(location) {
         return format!("{:x}", line.context_hash);
     }

@@ -101,6 +101,12 @@ fn each_stall_of_a_session_has_one_cause() {
 }
 
 #[test]
+fn each_expired_timeout_of_a_client_has_one_cause() {
+    let ids = list_cause_ids(&["timeout_bugs", "--seeds=0..30"]);
+    assert_eq!(group_ids(&ids), Vec::from_iter((0..30).map(|seed| seed % 5)));
+}
+
+#[test]
 fn cause_of_a_leak_is_its_owner_and_not_the_last_allocation() {
     assert_eq!(group_ids(&list_cause_ids(&["leak_bugs", "--seeds=0..4"])), [0, 1, 0, 1]);
 }

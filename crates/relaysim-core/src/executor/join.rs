@@ -23,6 +23,8 @@ pub(super) enum JoinInterest {
 #[derive(Default)]
 pub(crate) struct JoinEntry {
     pub(crate) output: Option<Box<dyn Any>>,
+    /// The last timeout whose error the task's final poll has got.
+    pub(crate) expiry: Option<&'static Location<'static>>,
     pub(crate) waker: Option<OwnedWaker>,
 }
 

@@ -8,6 +8,7 @@ mod cpu;
 mod cpu_costs;
 mod cpu_time;
 mod deadlines;
+mod expiry;
 mod futex;
 mod group;
 mod incarnation;
@@ -96,6 +97,8 @@ pub(crate) struct Executor {
     has_had_own_coroutine: bool,
     pub(crate) sites: SiteTable,
     joins: FxHashMap<TaskKey, JoinEntry>,
+    /// The number of a poll, and the last timeout whose error it has got.
+    latest_expiry: Option<(u64, &'static std::panic::Location<'static>)>,
     pub(crate) prefetcher: TaskPrefetcher,
     /// The timers in all slots.
     pub(crate) deadline_count: usize,
@@ -149,6 +152,7 @@ impl Executor {
             foreign_timer_count: 0,
             slots: Vec::new(),
             joins: FxHashMap::default(),
+            latest_expiry: None,
             slot_tags: Vec::new(),
             has_had_own_coroutine: false,
             sites: SiteTable::new(),

@@ -23,6 +23,8 @@ pub(crate) struct Process {
     pub(crate) groups: ProcessGroups,
     /// The number of identifiers of runtimes and local sets.
     pub(crate) generated_id_count: u32,
+    /// The timeout whose error its main future has returned.
+    pub(super) fatal_expiry: Option<&'static std::panic::Location<'static>>,
     pub(super) statics: ProcessStatics,
     /// The names of the live threads, by the index of each one's `ThreadSlot`.
     pub(crate) thread_names: FxHashMap<u32, Arc<str>>,

@@ -32,7 +32,10 @@ pub(super) fn start_process(host: HostId) {
         abandon_cancelled_poll();
         match result {
             Ok(()) => exit_process(host),
-            Err(message) => fail_run(Failure::new(FailureKind::Error, message).with_location(location)),
+            Err(message) => {
+                let failure = Failure::new(FailureKind::Error, message).with_location(location);
+                fail_run(with_world(|world| world.executor.annotate_expiry(failure)))
+            }
         }
     };
     with_world(|World { timeline, executor, network, hosts, .. }| {

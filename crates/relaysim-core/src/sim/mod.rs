@@ -327,7 +327,12 @@ impl Sim {
 }
 
 fn erase_main<E: Debug>(main: impl Future<Output = Result<(), E>> + 'static) -> BoxedFuture<Result<(), String>> {
-    Box::pin(MainFuture { future: async move { main.await.map_err(|error| format!("{error:?}")) } })
+    let format_error = |error: E| {
+        let message = format!("{error:?}");
+        with_world(|world| world.executor.record_main_error(world.timeline.counters.poll_count, &message));
+        message
+    };
+    Box::pin(MainFuture { future: async move { main.await.map_err(format_error) } })
 }
 
 pin_project_lite::pin_project! {

@@ -46,8 +46,9 @@ impl<F: Future<Output: 'static>> Future for JoinableTask<F> {
 fn store_output(output: Box<dyn Any>) {
     let mut output = Some(output);
     with_world(|world| {
+        let expiry = world.executor.find_expiry(world.timeline.counters.poll_count);
         if let Some(entry) = world.executor.current_task.and_then(|task| world.executor.register_join(task)) {
-            entry.output = output.take();
+            (entry.output, entry.expiry) = (output.take(), expiry);
         }
     });
 }
@@ -175,6 +176,7 @@ impl<T> JoinHandle<T> {
         }
         ready!(super::poll_budget(context));
         let entry = with_world(|world| world.executor.detach_task(self.abort_handle.key));
+        entry.as_ref().and_then(|entry| entry.expiry).into_iter().for_each(super::record_expiry);
         let downcast = self.downcast.take().expect("JoinHandle polled after completion");
         Poll::Ready(match entry.and_then(|entry| entry.output).map(|output| output.downcast::<TaskPanic>()) {
             Some(Ok(panic)) => Err(Some(panic.0)),

@@ -65,6 +65,11 @@ pub fn has_budget_remaining() -> bool {
     try_with_world(|world| world.executor.budget > 0).unwrap_or(true)
 }
 
+/// Records that the current poll has got the error of the timeout that was created at `location`, which its failure can name.
+pub fn record_expiry(location: &'static std::panic::Location<'static>) {
+    try_with_world(|world| world.executor.record_expiry(world.timeline.counters.poll_count, location));
+}
+
 /// Consumes one unit of the current poll's budget, if any is left.
 pub fn consume_budget() {
     try_with_world(|world| world.executor.budget = world.executor.budget.saturating_sub(1));

@@ -210,7 +210,7 @@ impl LocationCache {
             self.replace_image(!samples.is_empty())?;
             resolve_samples(build_path, samples, failure.kind == FailureKind::Hang)
         })?;
-        failure.site_digest = compute_site_digest(&table, test, &stacks, failure);
+        failure.site_digest = compute_site_digest(roots.as_ref(), &table, test, &stacks, failure);
         if failure.memory_owner.is_some() {
             // Without a task, the allocation was not the owner's. The fingerprint gives the ID that 0.1.1 reported.
             failure.location.take_if(|_| failure.task.is_none());

@@ -1,13 +1,15 @@
-//! The identity of the code at which a task waits or loops, and of the memory that exceeded a limit.
+//! The identity of the code at which a task waits, loops or times out, and of the memory that exceeded a limit.
 
 use super::source_frame::SourceFrame;
-use relaysim_format::{Failure, FailureKind, SourceTable};
+use crate::task_digest::identify_line;
+use relaysim_format::{Failure, FailureKind, SourceRoots, SourceTable};
 use std::collections::HashSet;
 
 /// Returns `None` if `failure` is of another kind, or from a build that reports no site.
 ///
 /// `stacks` has the user's frames for each of `failure.stack_samples`, outermost first.
 pub(crate) fn compute_site_digest(
+    roots: Option<&SourceRoots>,
     table: &SourceTable,
     test: &str,
     stacks: &[Vec<SourceFrame>],
@@ -16,6 +18,8 @@ pub(crate) fn compute_site_digest(
     let mut parts = vec![test.to_owned()];
     if let Some(owner) = &failure.memory_owner {
         parts.push(owner.replace(char::is_numeric, ""));
+    } else if let Some(location) = &failure.timeout_location {
+        parts.push(identify_line(roots, table, location));
     } else if failure.stack_samples.is_none() {
         return None;
     }

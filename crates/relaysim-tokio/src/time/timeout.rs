@@ -2,11 +2,12 @@
 
 use super::error::Elapsed;
 use super::{Duration, Instant};
-use relaysim_core::task::has_budget_remaining;
+use relaysim_core::task::{has_budget_remaining, record_expiry};
 use relaysim_core::time::Timer;
 use std::fmt;
+use std::panic::Location;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 /// Polls `future` for at most `duration`.
 #[inline]
@@ -19,7 +20,11 @@ pub fn timeout<F: IntoFuture>(duration: Duration, future: F) -> Timeout<F::IntoF
 #[inline]
 #[track_caller]
 pub fn timeout_at<F: IntoFuture>(deadline: Instant, future: F) -> Timeout<F::IntoFuture> {
-    Timeout { future: future.into_future(), timer: Timer::new_in_group(deadline.to_deadline_ns()) }
+    Timeout {
+        future: future.into_future(),
+        timer: Timer::new_in_group(deadline.to_deadline_ns()),
+        location: Location::caller(),
+    }
 }
 
 pin_project_lite::pin_project! {
@@ -29,6 +34,7 @@ pin_project_lite::pin_project! {
         #[pin]
         future: T,
         timer: Timer,
+        location: &'static Location<'static>,
     }
 }
 
@@ -57,13 +63,13 @@ impl<T: Future> Future for Timeout<T> {
         let this = self.project();
         let had_budget = has_budget_remaining();
         match this.future.poll(cx) {
-            Poll::Ready(output) => Poll::Ready(Ok(output)),
+            Poll::Ready(output) => return Poll::Ready(Ok(output)),
             // A future that exhausts the budget in every poll must not hide the deadline.
-            Poll::Pending if had_budget && !has_budget_remaining() && this.timer.is_elapsed() => {
-                Poll::Ready(Err(Elapsed(())))
-            }
-            Poll::Pending => this.timer.poll_elapsed(cx).map(|()| Err(Elapsed(()))),
+            Poll::Pending if had_budget && !has_budget_remaining() && this.timer.is_elapsed() => {}
+            Poll::Pending => ready!(this.timer.poll_elapsed(cx)),
         }
+        record_expiry(this.location);
+        Poll::Ready(Err(Elapsed(())))
     }
 }
 

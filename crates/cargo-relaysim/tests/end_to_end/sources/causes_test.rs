@@ -218,3 +218,35 @@ fn leak_bugs(sim: &mut Sim) {
         Ok::<(), ()>(drop(black_box((frames, headers))))
     });
 }
+
+/// The seed selects one of five bugs. Timeouts that are no error expire in the same instants and polls.
+#[relaysim::test]
+fn timeout_bugs(sim: &mut Sim) {
+    use std::future::pending;
+    use tokio::time::timeout;
+
+    const REPLY_TIMEOUT: Duration = Duration::from_millis(50);
+    async fn receive_reply(is_lost: bool) {
+        if is_lost {
+            pending().await
+        }
+    }
+    async fn run_session(bug: u64, waits_first: bool) -> std::io::Result<()> {
+        if waits_first {
+            _ = timeout(REPLY_TIMEOUT, pending::<()>()).await;
+        }
+        timeout(REPLY_TIMEOUT, receive_reply(bug == 0)).await?;
+        timeout(REPLY_TIMEOUT, receive_reply(bug == 1)).await?;
+        if bug == 2 { Err(std::io::Error::other("invalid reply")) } else { Ok(()) }
+    }
+    let (bug, waits_first) = (sim.seed() % 5, sim.seed() % 2 == 0);
+    sim.add_client("client", async move {
+        tokio::spawn(async { while timeout(REPLY_TIMEOUT, pending::<()>()).await.is_err() {} });
+        let session = tokio::spawn(async move { tokio::spawn(run_session(bug, waits_first)).await? });
+        tokio::time::sleep(REPLY_TIMEOUT * (waits_first as u32 * 4)).await;
+        session.await??;
+        timeout(REPLY_TIMEOUT, receive_reply(bug == 3)).await?;
+        timeout(REPLY_TIMEOUT, receive_reply(bug == 4)).await?;
+        std::io::Result::Ok(())
+    });
+}
