@@ -73,6 +73,29 @@ With [monitors](monitors.md), each check has its own site, the picture and the r
 the first line. Over about 12 failures per bug, `reused_channel`, `overwritten_cache_slot`, `stale_cache_epoch` and `negative_latency` then each had an ID of their own.
 The other 16 still share one: ten stall an activity, and six break the same rule as another.
 
+Those 16 are no defect of the ID. Ten end in one `Err` of one monitor, up to 60 s after the bug, in a client that does nothing but count progress. The other six end in the same
+assertion as another bug, on values that differ only in their digits. What else the simulator knows of such a run does not identify the bug:
+
+| Candidate | Why not |
+| --- | --- |
+| The `.await` of the stalled session | Each session retries forever, so its line is a matter of chance. The monitor does not say which task it means |
+| The host that sent the value, or its tier | One bug stalls several tiers. That was the source of the three IDs above |
+| The types of the faults | A seed has many. Only shrinking finds the necessary ones, and one bug can have several such sets |
+
+## Expired timeouts
+
+Reading the key for what it omits found one case that the simulator can separate. An `error` has the location of `add_client`, and `timeout(..).await?` always has the same message. So a client
+that bounds its waits, as careful tests do, had one ID for all of them, and its failure showed no line. `timeout_bugs` has four such calls and one other error, in 30 seeds: 2 IDs before, and 5 now.
+
+| Option | Result |
+| --- | --- |
+| A location inside `Elapsed` | Rejected by analysis. It is lost in the conversion to `io::Error`, unless that gets a payload, which the program can see |
+| The process's latest expiry of that instant | Rejected by analysis. Another session's timeout can expire in the same tick. The test has one |
+| A backtrace at each expiry, which would also separate the callers of one helper | Rejected by analysis. Timeouts expire all the time in passing runs |
+| **The latest expiry of the poll that returns the error, which a join passes on** | A store per expiry, and 8 bytes per `Timeout` and per unclaimed output |
+
+The message must also be that of a timeout. Otherwise a check that fails after either an expiry or a reply would get two IDs. An error that crosses a channel or a later `.await` keeps its old ID.
+
 ## Old IDs
 
 The old digests are still computed, so each failure knows the ID that it would have had. That gives the error for `--known-failures` without any
@@ -82,4 +105,5 @@ history. All successors of a cause continue its history, because nothing says wh
 
 - Two bugs that leave a client running, such as in a retry loop or a `select!` with a heartbeat, have one ID. The frames that all polls of
   the last tenth of the run share would separate most of them, at the price of a second execution.
+- Two `?` of one client that return the same error of a socket have one ID, and so do two callers of a helper with one `timeout`.
 - A client that is blocked in `block_on` has no future to poll, and no site.

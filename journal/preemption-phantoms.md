@@ -97,9 +97,34 @@ Without planted bugs, that commit passes 1,000 new seeds of each test of the tut
 `control-plane`, `quic-relay`, `turn-relay` and the fixed `quinn-mtu-panic`. With the fixes, `tcp-relay`, `overlap-bugs` and `udp-system` passed 1,000 again, and `tcp-system` the 934 of its time limit. The bugs of the
 tutorial, `relay-chain` and `deployed-relay` were also compared before the fixes.
 
+## A second round
+
+| Program | Failing seeds of 12 before | Mechanism |
+| --- | --- | --- |
+| A loop on a dependency's `Relaxed` load | 12, `hang` | Every operation of a dependency that returns a value counts |
+| New: a dependency's lock that loops on `fetch_or` | 12, `hang` | The same |
+| A loop on `is_finished` of a task; of a thread | 12 each, `hang` | A spin hint |
+| A client's loop on its own atomic | 2, `hang` | While a thread is preempted, the test's code has countdowns that stay 0, and its sites count like those of a dependency |
+| An adaptive pthread mutex | 12, `real_clock` | glibc takes the jitter of its backoff from `rdtsc`. The build replaces that instruction in the two functions that have it, and the guard returns 0 in a shared glibc |
+| A mutex with priority inheritance; one that is also robust, with timeouts | 12 each, `real_syscall` | The guard emulates the four futex operations on the word that holds the owner's ID |
+
+Each passes 40 seeds of an unoptimized static build, and 200 of an optimized dynamic one. The two with priority inheritance had already failed at `pthread_mutex_init`, where glibc tests the kernel's support.
+
+The ordering had been what excluded the simulator's own atomics. The rustc wrapper now starts the paths of its crates, and of `log` and `tracing`, with two slashes. That is the same file for every tool, and as much a constant after inlining
+as the test for a relative path. It replaces the search for `relaysim` in the path of a lock, and the simulator's locks no longer test the flag. With `--release` at full size for 30 s, and both builds on one core of a busy machine, the user time of three seeds changed by
+-2.5, -2.3 and -1.8% in `quic-chain`, and by -1.8, -1.5 and -0.4% in `voice-rooms`. The old build always started first, so that shows only that the change costs nothing.
+
+No mechanism for every loop was found. These were rejected by analysis:
+
+| Option | Drawback |
+| --- | --- |
+| The watchdog single-steps the loop, proves that it repeats one state, and resumes the preempted thread | Atomics are plain accesses in a simulation, so the optimizer can move a load out of a loop that has no call. Such a loop never sees the other thread's store |
+| After a `hang` beside a preempted thread, the runner repeats the seed without preemption | Only the second, longer timeout makes a hang final, so each seed would take 35 s. The decision would be a new input of replays, trials and comparisons |
+| Wrappers of `Arc` and `OnceLock` | `Arc` has coercions and receiver types that stable Rust allows no other type |
+
 ## Open work
 
-- A loop on a dependency's `Relaxed` load, an `Arc`'s count, `OnceLock::get`, `is_finished`, std's `try_send` or plain C code is still a `hang`, and so is a client's loop on an atomic. A note names the preemption.
+- A loop without a hint on an `Arc`'s count, `OnceLock::get`, std's `try_send`, or a volatile or C load is still a `hang`. A note names the preemption. Such a loop also hangs without any preemption if it runs before the thread for which it waits.
 - A thread that is preempted with a lock of its host, and then needs the test's, deadlocks with one that takes them in the other order: 16 of 16 seeds. Yielding before the test's lock would preempt the test's code instead.
 - A log argument can still wait for a `OnceLock` or a lock of C that a preempted thread holds.
 - On AArch64, a wait in C stays `unsupported`. The stub's variant for builds with AVX has not run.
