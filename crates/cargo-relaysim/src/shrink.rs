@@ -7,7 +7,7 @@ use crate::output_file::check_output_path;
 use crate::recorded_run::{BundleArguments, RecordedRun, save_bundle};
 use anyhow::{Result, ensure};
 use relaysim_debug::{
-    DebugError, FailureRate, Recommendation, Reliability, ShrinkOptions, ShrinkResult, recommend_schedule,
+    DebugError, FailureRate, Recommendation, Reliability, ShrinkOptions, measure_schedules, recommend_schedule,
     shrink_failure,
 };
 use relaysim_format::{Bundle, FaultSchedule, format_schedule};
@@ -81,8 +81,17 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
             .map_err(|error| DebugError::Output(io::Error::other(error)))
     };
     let result = shrink_failure(&executable, &*executor, &run.bundle, options, &save_progress)?;
-    let Reliability { original_failure_rate, recommendation } = recommend_schedule(&*executor, &run.bundle, &result)?;
-    let ShrinkResult { bundle, run_count, is_timed_out, is_confirmed, failure_rate, .. } = result;
+    // The measurements can last until the timeout, so they follow the confirmation.
+    let mut is_confirmed = result.confirm_failure(&executable, &result.bundle)?;
+    let rates = measure_schedules(&*executor, &result)?;
+    let (bundle, failure_rate, run_count) =
+        (rates.robust_failure, rates.robust_rate, result.run_count + rates.run_count);
+    if *bundle != result.bundle {
+        save_progress(bundle)?;
+        is_confirmed = result.confirm_failure(&executable, bundle)?;
+    }
+    let Reliability { original_failure_rate, recommendation } =
+        recommend_schedule(&*executor, &run.bundle, &result, &rates)?;
 
     let faults = &bundle.summary.schedule.faults;
     let (original_count, elapsed) = (run.bundle.summary.schedule.faults.len(), start_time.elapsed());
@@ -95,7 +104,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     if let omitted_count @ 1.. = faults.len().saturating_sub(MAX_PRINTED_FAULT_COUNT) {
         lines.push(format!("  {omitted_count} more in {}", schedule_path.display()));
     }
-    if is_timed_out {
+    if result.is_timed_out {
         lines.push(format!("note: --timeout {} passed; shrink the new bundle to continue", arguments.timeout));
     }
     if !is_confirmed {
@@ -114,7 +123,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
     let regression_path = match recommendation {
         Some(Recommendation::Smallest) => Some(schedule_path),
         Some(Recommendation::Larger(schedule, rate)) => {
-            save_schedule(&bundle, &schedule, larger_path).map_err(CommandError::from_infrastructure)?;
+            save_schedule(bundle, &schedule, larger_path).map_err(CommandError::from_infrastructure)?;
             let (path, count, rate) = (larger_path.display(), schedule.faults.len(), format_rate(rate));
             lines.push(format!("  new seeds: {path}, with {count} of the original faults, fails {rate}"));
             Some(larger_path)
@@ -122,7 +131,7 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         None => None,
     };
     lines.push(match regression_path {
-        Some(path) => format!("  regression test: {}", format_regression_command(&bundle, path)),
+        Some(path) => format!("  regression test: {}", format_regression_command(bundle, path)),
         None => {
             "  no regression test: confirm a fix with `relaysim recheck` on the original bundle, and a full campaign"
                 .into()

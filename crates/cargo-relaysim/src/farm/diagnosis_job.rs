@@ -3,8 +3,9 @@
 use crate::farm_client::trials::FarmTrialExecutor;
 use relaysim_campaign::{CampaignError, DiagnosisHandler, DiagnosisId, DiagnosisUpdate, format_error};
 use relaysim_debug::{
-    CausalityOptions, DebugError, FailureCapture, Recommendation, ShrinkOptions, ShrinkResult, TraceSource,
-    capture_failure, collect_window_entries, explain_failure, measure_causality, recommend_schedule, shrink_failure,
+    CausalityOptions, DebugError, FailureCapture, Recommendation, ScheduleRates, ShrinkOptions, ShrinkResult,
+    TraceSource, capture_failure, collect_window_entries, explain_failure, measure_causality, measure_schedules,
+    recommend_schedule, shrink_failure,
 };
 use relaysim_farm::FarmClient;
 use relaysim_format::{Bundle, Capture};
@@ -57,27 +58,47 @@ impl Job<'_> {
             let timeout = humantime::format_duration(SEARCH_TIMEOUT);
             notes.push(format!("The search for a smaller schedule ended at its timeout of {timeout}"));
         }
-        let bundle = result.as_ref().map_or(smallest, |result| &result.bundle);
-        let failure_rate = result.as_ref().map(|result| result.failure_rate);
-        let findings = Findings { failure_rate, notes, ..self.save_bundle(bundle)? };
-        let mut update = DiagnosisUpdate { findings, explanation: None, is_complete: false };
-        self.save_update(&update)?;
-        // The rates of larger schedules can need runs as long as the test, so the other parts do not wait for them.
-        let result = result.as_ref().filter(|_| update.findings.plan_recheck().is_none());
-        let reliability = std::thread::scope(|scope| {
-            let original = &original;
-            let recommend = move |result| {
-                self.time_phase("larger schedule", || recommend_schedule(&self.executor, original, result))
-            };
-            let thread = result.map(|result| scope.spawn(move || recommend(result)));
-            self.analyze_failure(bundle, &mut update)?;
+        let result = result.as_ref();
+        // No other part needs the rates, which are measured meanwhile.
+        std::thread::scope(|scope| {
+            let measure_rates = |result| self.time_phase("failure rates", || measure_schedules(&self.executor, result));
+            let thread = result.map(|result| scope.spawn(move || measure_rates(result)));
+            let confirmation = result.map(|result| result.confirm_failure(self.executable, &result.bundle)).transpose();
+            let result = note_error(confirmation, "The schedule is not shrunk", &mut notes)?.and(result);
+            let bundle = result.map_or(smallest, |result| &result.bundle);
+            let findings = Findings { notes, ..self.save_bundle(bundle)? };
+            let mut update = DiagnosisUpdate { findings, explanation: None, is_complete: false };
             self.save_update(&update)?;
-            thread.map(join_thread).transpose()
-        })?;
-        if let Some(Recommendation::Larger(schedule, rate)) = reliability.and_then(|result| result.recommendation) {
+            self.analyze_failure(bundle, &mut update)?;
+            if let Some((result, rates)) = result.zip(thread.map(join_thread)) {
+                self.add_rates(&original, result, &rates?, &mut update)?;
+            }
+            self.save_update(&DiagnosisUpdate { is_complete: true, ..update })
+        })
+    }
+
+    /// Adds `rates` to `update`, and a larger schedule if the smallest fails much less often.
+    fn add_rates(
+        &self,
+        original: &Bundle,
+        result: &ShrinkResult,
+        rates: &ScheduleRates<'_>,
+        update: &mut DiagnosisUpdate,
+    ) -> Result<(), DebugError> {
+        let schedule = Some(&rates.robust_failure.summary.schedule).filter(|&other| *other != update.findings.schedule);
+        update.findings.larger_schedule = schedule.map(|schedule| (schedule.clone(), rates.robust_rate));
+        update.findings.failure_rate = Some(rates.smallest_rate);
+        if update.findings.plan_recheck().is_some() {
+            return Ok(());
+        }
+        // The runs of still larger schedules can be as long as the test, so the other parts do not wait for them.
+        self.save_update(update)?;
+        let reliability =
+            self.time_phase("larger schedule", || recommend_schedule(&self.executor, original, result, rates))?;
+        if let Some(Recommendation::Larger(schedule, rate)) = reliability.recommendation {
             update.findings.larger_schedule = Some((schedule, rate));
         }
-        self.save_update(&DiagnosisUpdate { is_complete: true, ..update })
+        Ok(())
     }
 
     /// Adds the explanation, the decisive window and the capture of `bundle` to `update`.
@@ -127,7 +148,7 @@ impl Job<'_> {
             Ok(())
         };
         let result = shrink_failure(self.executable, &self.executor, original, options, &save_progress)?;
-        for (phase, time) in ["removal", "weakening", "failure rate"].into_iter().zip(result.phase_times) {
+        for (phase, time) in ["removal", "weakening"].into_iter().zip(result.phase_times) {
             self.log_phase(phase, time);
         }
         Ok(result)

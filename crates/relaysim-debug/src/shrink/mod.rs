@@ -19,7 +19,7 @@ use crate::cutoff::get_cutoff;
 use crate::source::verify_execution;
 use crate::{DebugError, TrialExecutor, TrialTarget};
 use candidate::Candidate;
-pub use regression::{FailureRate, Recommendation, Reliability, recommend_schedule};
+pub use regression::{FailureRate, Recommendation, Reliability, ScheduleRates, measure_schedules, recommend_schedule};
 use relaysim_format::{Bundle, FaultSchedule, RunRequest, RunSummary};
 use relaysim_runner::{AttemptError, Cancellation, Executable, create_replay_request, find_trial_hang_timeout};
 use std::cmp::Reverse;
@@ -60,20 +60,29 @@ pub struct ShrinkResult {
     pub run_count: u64,
     /// Whether the timeout ended the search.
     pub is_timed_out: bool,
-    /// Whether a second execution has confirmed the hash of `bundle`. Only the timeout prevents that.
-    pub is_confirmed: bool,
-    /// How often its schedule gives the same cause with new seeds.
-    pub failure_rate: FailureRate,
-    /// The wall time of removing faults, of weakening them, and of measuring the failure rate.
-    pub phase_times: [Duration; 3],
-    /// The failure rates of slightly larger schedules of the search.
-    earlier_rates: Vec<(FaultSchedule, FailureRate)>,
+    /// The wall time of removing faults, and of weakening them.
+    pub phase_times: [Duration; 2],
+    /// The failures before the last steps, newest first. They are unweakened, and have at most twice the faults.
+    earlier_failures: Vec<Bundle>,
     context: SearchContext,
+}
+
+impl ShrinkResult {
+    /// Replays `bundle`, which a trial has produced. Returns false if the timeout of the search passes first.
+    pub fn confirm_failure(&self, executable: &Executable, bundle: &Bundle) -> Result<bool, DebugError> {
+        let cancellation = Cancellation::new().with_deadline(self.context.start_time.checked_add(self.context.timeout));
+        let request = create_replay_request(executable, bundle, &cancellation);
+        let request = request.map(|request| RunRequest { spec: bundle.spec.clone(), ..request });
+        match request.and_then(|request| executable.execute(&request, &cancellation)) {
+            Err(AttemptError::Cancelled) => Ok(false),
+            execution => verify_execution(&bundle.summary, &execution?).map(|()| true),
+        }
+    }
 }
 
 /// Shrinks the failure of `original`, and passes each smaller failure to `on_progress` as it is found.
 ///
-/// `executor` runs the trials. The replays of the original and of the result use `executable`.
+/// `executor` runs the trials, and `executable` the replays of the original. The caller must confirm the result.
 pub fn shrink_failure(
     executable: &Executable,
     executor: &dyn TrialExecutor,
@@ -123,41 +132,13 @@ pub fn shrink_failure(
             _ => shrinker.weaken_each_fault()?,
         }
     }
-    let is_timed_out = shrinker.trials.is_timed_out();
-    let weakening_time = context.start_time.elapsed() - removal_time;
-    shrinker.trials.start_measurements();
-    let (bundle, cancellation) = (shrinker.smallest.clone(), shrinker.trials.add_deadline(&Cancellation::new()));
-    let (rates, confirmation) = std::thread::scope(|scope| {
-        let thread = scope.spawn(|| confirm_failure(executable, &bundle, &cancellation));
-        (regression::undo_last_steps(&mut shrinker, unweakened_index), thread.join())
-    });
-    let ((failure_rate, earlier_rates), mut is_confirmed) =
-        (rates?, confirmation.unwrap_or_else(|panic| std::panic::resume_unwind(panic))?);
-    if shrinker.smallest.summary.trace_hash != bundle.summary.trace_hash {
-        is_confirmed = confirm_failure(executable, &shrinker.smallest, &cancellation)?;
-    }
-    let phase_times = [removal_time, weakening_time, context.start_time.elapsed() - removal_time - weakening_time];
-    let (run_count, bundle) = (shrinker.trials.count_runs(), shrinker.smallest);
-    Ok(ShrinkResult {
-        bundle,
-        run_count,
-        is_timed_out,
-        is_confirmed,
-        failure_rate,
-        phase_times,
-        earlier_rates,
-        context,
-    })
-}
-
-/// Replays `bundle`. Returns false if `cancellation` is set first.
-fn confirm_failure(executable: &Executable, bundle: &Bundle, cancellation: &Cancellation) -> Result<bool, DebugError> {
-    let request = create_replay_request(executable, bundle, cancellation);
-    let request = request.map(|request| RunRequest { spec: bundle.spec.clone(), ..request });
-    match request.and_then(|request| executable.execute(&request, cancellation)) {
-        Err(AttemptError::Cancelled) => Ok(false),
-        execution => verify_execution(&bundle.summary, &execution?).map(|()| true),
-    }
+    let max_fault_count = (2 * shrinker.count_faults()).clamp(4, MAX_FINE_FAULT_COUNT).max(shrinker.count_faults());
+    let Shrinker { trials, smallest: bundle, earlier, .. } = shrinker;
+    let earlier = earlier.into_iter().take(unweakened_index + 1).rev();
+    let earlier_failures = earlier.take_while(|other| other.summary.schedule.faults.len() <= max_fault_count).collect();
+    let (run_count, is_timed_out) = (trials.count_runs(), trials.is_timed_out());
+    let phase_times = [removal_time, context.start_time.elapsed() - removal_time];
+    Ok(ShrinkResult { bundle, run_count, is_timed_out, phase_times, earlier_failures, context })
 }
 
 struct Shrinker<'a> {

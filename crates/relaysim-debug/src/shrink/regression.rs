@@ -1,7 +1,7 @@
 //! Chooses a schedule that fails at least half as often as the original on new seeds.
 
+use super::ShrinkResult;
 use super::trial::TrialRunner;
-use super::{MAX_FINE_FAULT_COUNT, ShrinkResult, Shrinker};
 use crate::{DebugError, TrialExecutor};
 use relaysim_format::{Bundle, Fault, FaultSchedule, FaultType};
 pub use relaysim_report::FailureRate;
@@ -18,26 +18,39 @@ pub struct Reliability {
 /// The schedule for a regression test.
 #[derive(Clone, Debug)]
 pub enum Recommendation {
-    /// That of the smallest failure.
+    /// That of [`ScheduleRates::robust_failure`].
     Smallest,
     /// A larger part of the original schedule, or all of it.
     Larger(FaultSchedule, FailureRate),
 }
 
-/// The rate of the smallest schedule, and the other measured schedules with theirs, smallest first.
-type Rates = (FailureRate, Vec<(FaultSchedule, FailureRate)>);
+/// How often the last schedules of a search give its cause with new seeds.
+#[derive(Clone, Debug)]
+pub struct ScheduleRates<'a> {
+    /// The rate of the smallest schedule.
+    pub smallest_rate: FailureRate,
+    /// The smallest failure or, since the last steps can fit a schedule to one seed, an earlier one whose schedule
+    /// fails most seeds or twice as many.
+    pub robust_failure: &'a Bundle,
+    /// The rate of that schedule.
+    pub robust_rate: FailureRate,
+    /// The number of trials that have ended.
+    pub run_count: u64,
+    /// The measured schedules that precede `robust_failure`, smallest first.
+    earlier_rates: Vec<(FaultSchedule, FailureRate)>,
+}
 
-/// The last steps can fit a schedule to one seed. This undoes them where that makes most seeds fail or doubles the rate,
-/// and at most doubles the faults. The last unweakened failure of `shrinker.earlier` has `unweakened_index`.
-pub(super) fn undo_last_steps(shrinker: &mut Shrinker<'_>, unweakened_index: usize) -> Result<Rates, DebugError> {
-    let max_fault_count = (2 * shrinker.count_faults()).clamp(4, MAX_FINE_FAULT_COUNT).max(shrinker.count_faults());
-    let earlier = shrinker.earlier.iter().take(unweakened_index + 1).rev();
-    let earlier = earlier.take_while(|bundle| bundle.summary.schedule.faults.len() <= max_fault_count);
-    let bundles = Vec::from_iter([&shrinker.smallest].into_iter().chain(earlier));
+/// Measures the smallest schedule of `result`, and earlier ones unless it fails most seeds. It ends within the timeout
+/// of the search.
+pub fn measure_schedules<'a>(
+    executor: &dyn TrialExecutor,
+    result: &'a ShrinkResult,
+) -> Result<ScheduleRates<'a>, DebugError> {
+    let mut trials = TrialRunner::new(executor, &result.context);
+    trials.start_measurements();
+    let bundles = Vec::from_iter([&result.bundle].into_iter().chain(&result.earlier_failures));
     let (mut rates, mut best_index) = (Vec::new(), 0);
-    for rate in
-        shrinker.trials.measure_failure_rates(bundles.iter().map(|bundle| (&bundle.summary.schedule, &bundle.summary)))
-    {
+    for rate in trials.measure_failure_rates(bundles.iter().map(|bundle| (&bundle.summary.schedule, &bundle.summary))) {
         let rate: FailureRate = rate?;
         rates.push(rate);
         let is_doubled = rate.to_fraction() > 2.0 * rates[best_index].to_fraction() && rate.failure_count > 2;
@@ -49,11 +62,13 @@ pub(super) fn undo_last_steps(shrinker: &mut Shrinker<'_>, unweakened_index: usi
         }
     }
     let others = bundles.iter().zip(&rates).skip(best_index + 1);
-    let others = others.map(|(bundle, &rate)| (bundle.summary.schedule.clone(), rate)).collect();
-    if best_index > 0 {
-        shrinker.adopt_failure(bundles[best_index].clone())?;
-    }
-    Ok((rates[best_index], others))
+    Ok(ScheduleRates {
+        smallest_rate: rates[0],
+        robust_failure: bundles[best_index],
+        robust_rate: rates[best_index],
+        run_count: trials.count_runs(),
+        earlier_rates: others.map(|(bundle, &rate)| (bundle.summary.schedule.clone(), rate)).collect(),
+    })
 }
 
 /// Chooses the schedule for a regression test. That can need runs as long as the test, so callers can do other work
@@ -62,24 +77,24 @@ pub fn recommend_schedule(
     executor: &dyn TrialExecutor,
     original: &Bundle,
     result: &ShrinkResult,
+    &ScheduleRates { robust_failure, robust_rate, ref earlier_rates, .. }: &ScheduleRates<'_>,
 ) -> Result<Reliability, DebugError> {
-    if result.failure_rate.is_reliable(FailureRate::default()) {
+    if robust_rate.is_reliable(FailureRate::default()) {
         return Ok(Reliability { original_failure_rate: None, recommendation: Some(Recommendation::Smallest) });
     }
     let mut trials = TrialRunner::new(executor, &result.context);
     trials.start_measurements();
     let original = &original.summary;
-    let similar_schedules = list_similar_schedules(&original.schedule, &result.bundle.summary.schedule);
+    let similar_schedules = list_similar_schedules(&original.schedule, &robust_failure.summary.schedule);
     let schedules = [&original.schedule].into_iter().chain(&similar_schedules);
     let mut rates = trials.measure_failure_rates(schedules.map(|schedule| (schedule, original)));
     let original_rate = rates.next().expect("each schedule has a rate")?;
-    let is_no_worse =
-        original_rate.failure_count > 0 && result.failure_rate.to_fraction() >= original_rate.to_fraction();
-    let recommendation = if is_no_worse || result.failure_rate.is_reliable(original_rate) {
+    let is_no_worse = original_rate.failure_count > 0 && robust_rate.to_fraction() >= original_rate.to_fraction();
+    let recommendation = if is_no_worse || robust_rate.is_reliable(original_rate) {
         Some(Recommendation::Smallest)
     } else {
         let similar_rates = similar_schedules.iter().zip(rates).map(|(schedule, rate)| Ok((schedule.clone(), rate?)));
-        let mut candidates = result.earlier_rates.iter().cloned().map(Ok::<_, DebugError>).chain(similar_rates);
+        let mut candidates = earlier_rates.iter().cloned().map(Ok::<_, DebugError>).chain(similar_rates);
         let larger = candidates.find(|result| !result.as_ref().is_ok_and(|(_, rate)| !rate.is_reliable(original_rate)));
         let whole = (original_rate.failure_count > 0).then(|| (original.schedule.clone(), original_rate));
         larger.transpose()?.or(whole).map(|(schedule, rate)| Recommendation::Larger(schedule, rate))

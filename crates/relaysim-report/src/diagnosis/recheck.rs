@@ -75,14 +75,18 @@ impl FailureRate {
 }
 
 impl Findings {
-    /// Returns the schedule for other builds, its rate and its number of trials. `None` if its passes would prove nothing.
+    /// Returns the schedule that needs the fewest trials on another build, its rate and that number. Returns `None` if
+    /// no passes would prove anything.
     pub fn plan_recheck(&self) -> Option<(&FaultSchedule, FailureRate, u64)> {
         let smallest = self.failure_rate.map(|rate| (&self.schedule, rate));
-        let mut schedules =
+        let schedules =
             smallest.into_iter().chain(self.larger_schedule.as_ref().map(|(schedule, rate)| (schedule, *rate)));
         // In some runs a trigger does not fire, or another cause precedes this one.
         schedules
-            .find_map(|(schedule, rate)| Some((schedule, rate, MIN_TRIAL_COUNT.max(2 * rate.count_required_passes()?))))
+            .filter_map(|(schedule, rate)| {
+                Some((schedule, rate, MIN_TRIAL_COUNT.max(2 * rate.count_required_passes()?)))
+            })
+            .min_by_key(|&(.., trial_count)| trial_count)
     }
 }
 
