@@ -76,6 +76,20 @@ An earlier commit lacked `stale_table_reply`, and the next night's build lacked 
 | `deferred_table_write` | 952 | 3 of 145: three stops, one of the controller | 79 of 100 | Has it | `resolved`, 0 of 16 |
 | A stall that ended with the same fix | 8 | 4 of 149, with two stops of the controller | 14 of 100 | Has it | `resolved`, 0 of 74. The night's 171 passes would not have sufficed |
 
+Two such nights were repeated with the wide planner and the stricter rules (d8cb0cb1), on 3 workers with 2 jobs each. The first had 1,500 seeds, and took 103 s with its diagnoses.
+`farm prune --older-than 0s --include-failures` followed each night. After both, the four first bundles replayed, and their pages and captures loaded.
+
+| Cause | Seeds | Faults on its page | New seeds that fail | Next night, 800 seeds without `deferred_table_write` |
+| --- | --- | --- | --- | --- |
+| `reused_channel` | 793 | 2 of 83: power losses of the controller and an edge | 87 of 100 | `ongoing` |
+| `deferred_table_write` | 374 | 5 of 198, ending with a power loss of the controller | 100 of 100 | `resolved`, 0 of 16 |
+| `stale_table_reply` | 118 | 6 of 270, with two restarts of an origin and a power loss of the controller | 100 of 100 | `ongoing`, **with a new diagnosis** of 5 faults |
+| The stall that ends with the same fix | 4 | 4 of 257, ending with a power loss of the controller | 100 of 100 | `resolved`, 0 of 16 |
+
+The third row is the distrusted schedule, unplanned: the first schedule passed on the second build, probably because it relied on the fixed bug.
+The pages also had more faults than necessary. As `shrink` does, the diagnosis undid its last steps where that raised the rate, and the page called the result "necessary faults".
+It now shows the smallest failure, and offers the other schedule for regression tests and rechecks.
+
 A ledger and a profile-guided build of 29d8267f had one full-size `relay-chain` failure, at 174 s with 40 faults. After the upgrade, `farm diagnose` took 719 s with 6 workers and the wide planner.
 The two necessary faults were known after 5 s. Trials that removed or weakened them in vain took 400 s, the rates 220 s, and the branches 45 s.
 Its first capture exceeded 32 MiB. An eighth of that window had 3.6 MB and lost the start of the decisive window, so the length now follows from the measured size.

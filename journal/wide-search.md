@@ -81,6 +81,33 @@ The page is that of `farm upload`.
 **Both targets were missed.** The simulated jobs had assumed that a trial takes as long as a replay. The replay of 1.53 s took a median of 2.8 s (1.8 to 5.2) on the workers with eight at once, and a round of such trials took 4.1 s, because
 it waits for nine tenths of them. The first search on the fresh workers took 4.8 s more, for the download of the build.
 
+### What was wrong
+
+| Finding | Change |
+| --- | --- |
+| A round waited for nine tenths of its trials | On a farm it also ends at 1.15 times the median of its longest trials. A fixed third of stragglers was rejected: on equal machines it discards results and saves no time. The median of all trials would cut off each long one |
+| The best failure of a round was saved at the round's end | It is downloaded and saved when it arrives |
+| Idle workers polled every 250 ms, once per round | 40 ms while a list of trials is or just was active, and still at most 1,000 polls per second in all |
+| Liveness failures lost only a quarter to three quarters of their faults per round | Half of a wide round is random subsets, below |
+| A search gave up after four stages without progress in all, which left 345 faults once | Halving the faults resets the stages, and a search that ends above 8 faults starts again from the original, twice at most |
+| The rates of the original and of similar schedules need runs of 600 s, about 38 s | A diagnosis measures them only if no smaller schedule can be rechecked |
+| The rate preceded the branches, because it could undo the last steps | A page keeps the smallest failure, so its rates run beside its branches and replays |
+
+### Random subsets
+
+The first guess was classic group testing: subsets with 50 to 90% of the faults, and belief propagation to rank the faults from their results. In the planner's model, with 8 necessary faults
+scattered among 1,000, that took 200 jobs from 9 rounds to at most 3. Then 80 such trials per round ran on three of the real failures, each with about 2,200 started faults:
+
+| Failure | First round | Second round, from about 1,100 faults |
+| --- | --- | --- |
+| `fatal_lookup` | **72 of 72 failed** | 54 of 72, the smallest with 64 faults |
+| `missing_keepalive` | **72 of 72** | 53 of 72, the smallest with 64 |
+| `stale_watch_revision` | 40 of 72 | 2 of 72 |
+
+So the guess was wrong for two of them. A dense schedule has many sets of faults that give the cause, and their intersection says nothing. The hypotheses assume one set, near the failure, so they never tried a
+small uniform subset. Half of the random subsets now have a log-uniform size from 6 faults to half of all, and the ranking uses only the rounds since the last one with a failure. The model then needs 4 rounds.
+The third failure shows why a search can stall: most large subsets of the original fail, but hardly any of its smallest failing half.
+
 ## Each change
 
 | Change | Failures, jobs | Geometric mean before and after |
