@@ -138,7 +138,7 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
         let target_tick = next_tick.min(world.stop_tick);
         if target_tick <= last_tick
             && current_tick < world.stop_tick
-            && let limit_tick = world.with_side_heap(|world| get_shard(&mut world.shard).wait_for_tick(target_tick))
+            && let limit_tick = wait_for_tick(world, target_tick)
             && limit_tick >= target_tick
         {
             get_shard(&mut world.shard).extend_run(target_tick);
@@ -174,6 +174,13 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
             RoundOutcome::Deadlock => return Some(stop_shard(world, Some(Stall::Deadlock))),
         }
     }
+}
+
+/// Returns the last tick to which the clock may advance, in order to reach `tick` of this round. It is earlier than `tick`
+/// only if the run ends there.
+fn wait_for_tick(World { hooks, shard, .. }: &mut World, tick: u64) -> u64 {
+    let shard = get_shard(shard);
+    if shard.is_leading { shard.epochs.get_last_tick() } else { hooks.call_on_side_heap(|| shard.follow_to_tick(tick)) }
 }
 
 /// It uses the side heap and stack, because a generator has observations and rounds that its saved schedule lacks.

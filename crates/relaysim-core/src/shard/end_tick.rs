@@ -8,14 +8,9 @@ use super::Shard;
 use relaysim_model::ShardPhase;
 
 impl Shard {
-    /// Returns the last tick to which the clock may advance, in order to reach `tick` of this round. It is earlier than
-    /// `tick` only if the run ends there. Call it on the side heap.
-    pub(crate) fn wait_for_tick(&self, tick: u64) -> u64 {
-        if self.is_leading {
-            self.epochs.get_last_tick()
-        } else {
-            self.exchange.wait_for_tick(tick, ShardPhase::Computing)
-        }
+    /// In a follower: returns the lesser of `tick` and the end of the run. Call it on the side heap.
+    pub(crate) fn follow_to_tick(&self, tick: u64) -> u64 {
+        self.exchange.wait_for_tick(tick, ShardPhase::Computing)
     }
 
     /// Call it on the side heap, at the end of `tick`, in which the shard's last client has returned.
@@ -27,6 +22,7 @@ impl Shard {
     /// If the shard is a leader, its clients are running at the start of `tick`.
     pub(crate) fn extend_run(&self, tick: u64) {
         if self.is_leading {
+            let tick = if super::exchange::variant(3) && tick < 5_990_000 { (tick | 1023) + 1024 } else { tick };
             self.exchange.publish_run_extent(tick, false);
         }
     }

@@ -18,7 +18,7 @@ use crate::fault::FaultObservation;
 use crate::network::Network;
 use crate::timeline::Timeline;
 use relaysim_model::{ShardCount, ShardPhase};
-use relaysim_prefetch::CACHE_LINE_SIZE;
+use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_line_for_write, prefetch_lines};
 use std::cell::Cell;
 use std::mem::MaybeUninit;
 
@@ -31,6 +31,9 @@ const SLEEPER_TABLE_OFFSET: usize = ShardCount::MAX.get() * STATUS_SIZE;
 const END_TABLE_OFFSET: usize = SLEEPER_TABLE_OFFSET + ShardCount::MAX.get() * size_of::<u32>();
 const BATCH_ALIGNMENT: usize = CACHE_LINE_SIZE;
 const MAX_ARENA_SIZE: usize = 1 << 30;
+const PAGE_SIZE: usize = 4096;
+/// The start of each batch is prefetched up to this many lines.
+const MAX_PREFETCHED_LINE_COUNT: usize = 12;
 /// The sleeper's word of a shard in [`Exchange::wait_for_tick`].
 const FOLLOWER: u32 = 2;
 
@@ -142,6 +145,15 @@ fn finish_streaming() {
     };
 }
 
+/// Experiment: a script patches the second word in the executable.
+static VARIANTS: [u64; 2] = [0x5641_5249_414e_5453, 0];
+
+#[inline(always)]
+pub(crate) fn variant(bit: u32) -> bool {
+    // SAFETY: the word is a static.
+    unsafe { (&raw const VARIANTS[1]).read_volatile() >> bit & 1 == 1 }
+}
+
 /// Keeps the low bits of `round`, which suffice because all shards are within a few rounds of each other.
 fn encode_round(round: u64) -> u32 {
     (round as u32) << 1 | 1
@@ -158,8 +170,8 @@ impl Exchange {
         let arena_count = (2 * delay).next_power_of_two();
         let arena_size =
             ((memory.size - STATUS_TABLE_SIZE) / (shard_count * (arena_count as usize + 1))).min(MAX_ARENA_SIZE);
-        // An odd number of lines keeps the starts of the arenas in different cache sets.
-        let arena_size = ((arena_size / STATUS_SIZE - 1) | 1) * STATUS_SIZE;
+        // Odd numbers of pages and of lines keep the starts of the arenas in different sets of the TLB and the caches.
+        let arena_size = if variant(0) {((arena_size / STATUS_SIZE - 1) | 1) * STATUS_SIZE} else {(arena_size / PAGE_SIZE - 2 | 1) * PAGE_SIZE + STATUS_SIZE};
         let header_size = (size_of::<ArenaHeader>() + shard_count * size_of::<u32>()).next_multiple_of(BATCH_ALIGNMENT);
         Self {
             runtime,
@@ -217,6 +229,10 @@ impl Exchange {
         mut write_batch: impl FnMut(usize, &mut [MaybeUninit<u8>]) -> Option<usize>,
     ) -> Option<()> {
         let (arena, mut offset) = (self.locate_arena(self.index, self.published_count), self.header_size);
+        let imported_round = (self.published_count + 1).checked_sub(self.delay).filter(|_| self.delay > 1 && !variant(1));
+        if let Some(round) = imported_round {
+            (0..self.shard_count).for_each(|source| prefetch_lines(self.locate_arena(source, round), 1));
+        }
         let mut end_offsets = [MaybeUninit::<u32>::uninit(); ShardCount::MAX.get()];
         for (destination, end_offset) in end_offsets[..self.get_shard_count()].iter_mut().enumerate() {
             // SAFETY: no other shard uses the buffer, or reads the arena until it is published. Both are aligned.
@@ -235,18 +251,33 @@ impl Exchange {
                 };
                 let length = length.next_multiple_of(BATCH_ALIGNMENT);
                 assert!(offset + length <= self.arena_size, "a batch of {length} bytes at {offset} exceeds its arena");
-                stream_lines(self.locate_buffer(), arena.add(offset), length);
+                if variant(5) { arena.add(offset).copy_from_nonoverlapping(self.locate_buffer(), length) } else {
+                stream_lines(self.locate_buffer(), arena.add(offset), length);}
                 offset += length;
             }
             end_offset.write(offset as u32);
         }
-        if offset > self.header_size {
+        if !variant(2) { prefetch_line_for_write(arena); }
+        imported_round.inspect(|&round| self.prefetch_batches(round));
+        if offset > self.header_size && !variant(5) {
             finish_streaming();
         }
         // A waiting shard takes the header's line after each write, so all are together.
         // SAFETY: the header has room for the offsets, which are initialized.
         unsafe { Self::locate_end_offset(arena, 0).copy_from(end_offsets.as_ptr().cast(), self.get_shard_count()) };
         Some(())
+    }
+
+    /// Starts to load what this shard reads of `round`, from those that have published it, so that the misses overlap.
+    fn prefetch_batches(&self, round: u64) {
+        for source in (0..self.shard_count).filter(|&source| self.has_published(source, round)) {
+            order_accesses();
+            for destination in [self.index, source] {
+                // SAFETY: `source` has published the round, and this shard has yet to import it.
+                let batch = unsafe { self.locate_batch(source, round, destination) };
+                prefetch_lines(batch, (batch.len() / CACHE_LINE_SIZE).min(MAX_PREFETCHED_LINE_COUNT));
+            }
+        }
     }
 
     /// Completes the round of the latest [`Self::write_batches`].
@@ -383,6 +414,7 @@ impl Exchange {
     pub(super) fn wait_for_round(&mut self, round: u64) -> bool {
         if !self.is_round_ready(round) {
             self.wait_until_ready(encode_round(round), ShardPhase::Exchanging, &|| self.is_round_ready(round));
+            if !variant(1) { self.prefetch_batches(round); }
         }
         order_accesses();
         let is_complete = (0..self.get_shard_count()).all(|shard| self.has_published(shard, round));
@@ -396,15 +428,20 @@ impl Exchange {
     /// Returns what `source` has written for `destination` in the round for which [`Self::wait_for_round`] last returned true.
     fn read_arena(&self, source: usize, round: u64, destination: usize) -> (RoundHeader, &[u8]) {
         assert!(self.complete_count > round, "a shard has not published round {round}");
-        let arena = self.locate_arena(source, round);
+        let header = self.locate_arena(source, round).cast::<ArenaHeader>();
         // SAFETY: `source` has written the header and the batch, and rewrites them only after this shard's next
         // `publish_round`, which the borrow precedes.
-        unsafe {
-            let read_end_offset = |destination| Self::locate_end_offset(arena, destination).read() as usize;
-            let start = destination.checked_sub(1).map_or(self.header_size, read_end_offset);
-            let batch = std::slice::from_raw_parts(arena.add(start), read_end_offset(destination) - start);
-            ((&raw const (*arena.cast::<ArenaHeader>()).round).read(), batch)
-        }
+        unsafe { ((&raw const (*header).round).read(), &*self.locate_batch(source, round, destination)) }
+    }
+
+    /// # Safety
+    /// `source` must have published `round`, and must not have started to reuse its arena.
+    unsafe fn locate_batch(&self, source: usize, round: u64, destination: usize) -> *const [u8] {
+        let arena = self.locate_arena(source, round);
+        // SAFETY: the caller guarantees that the offsets are initialized and constant.
+        let read_end_offset = |destination| unsafe { Self::locate_end_offset(arena, destination).read() as usize };
+        let start = destination.checked_sub(1).map_or(self.header_size, read_end_offset);
+        std::ptr::slice_from_raw_parts(arena.wrapping_add(start), read_end_offset(destination) - start)
     }
 
     pub(super) fn read_header(&self, source: usize, round: u64) -> RoundHeader {

@@ -36,7 +36,7 @@ impl ShardMerger {
         merge_stalls: impl FnOnce(FailureKind, Vec<ShardStall<'_>>) -> Failure,
     ) -> RunSummary {
         let (end_tick, end) = self.end.expect("the runtime has called find_end");
-        // Every shard draws every fault, so any summary of the last tick has the schedule of the run.
+        // Every shard draws every fault, so one summary has the schedule of the run: that of `Shard::reports_schedule`.
         let mut summary = match end {
             RunEnd::Failure(shard) | RunEnd::FailedCheck(shard) => self.get_summary(shard).clone(),
             RunEnd::Pass | RunEnd::Deadlock | RunEnd::Timeout | RunEnd::Conflict => self.get_summary(0).clone(),
@@ -92,20 +92,24 @@ impl ShardMerger {
     }
 
     /// Translates those of the records that `select_records` returns for each shard that are part of the run, and sorts them.
+    /// It can omit all but the last `min_count`.
     fn merge_records(
         &mut self,
+        min_count: usize,
         select_records: impl Fn(&TraceExcerpt) -> Vec<(u64, TraceRecord)>,
     ) -> Vec<(u64, TraceRecord)> {
-        let mut records = select_records(&self.set_up.trace);
+        let mut candidates = Vec::new();
         for shard in 0..self.shards.len() {
             for (index, record) in select_records(&self.get_summary(shard).trace) {
-                if let Some(tick) =
-                    self.find_event_tick(shard, index).filter(|&tick| tick < self.get_unmerged_tick(shard))
-                {
-                    records
-                        .push((index + self.count_foreign_events(shard, tick), self.translate_record(shard, record)));
-                }
+                let tick = self.find_event_tick(shard, index).filter(|&tick| tick < self.get_unmerged_tick(shard));
+                candidates.extend(tick.map(|tick| (tick, shard, index, record)));
             }
+        }
+        let mut ticks = Vec::from_iter(candidates.iter().map(|&(tick, ..)| tick));
+        let first_tick = ticks.len().checked_sub(min_count).map_or(0, |index| *ticks.select_nth_unstable(index).1);
+        let mut records = select_records(&self.set_up.trace);
+        for (tick, shard, index, record) in candidates.into_iter().filter(|&(tick, ..)| tick >= first_tick) {
+            records.push((index + self.count_foreign_events(shard, tick), self.translate_record(shard, record)));
         }
         records.sort_unstable_by_key(|&(index, _)| index);
         records
@@ -114,12 +118,12 @@ impl ShardMerger {
     fn merge_excerpts(&mut self, end_tick: u64, event_count: u64) -> TraceExcerpt {
         let mut lifecycle_log = LifecycleLog::default();
         for (index, record) in
-            self.merge_records(|trace| [&trace.earlier_fault_starts[..], &trace.lifecycle_records].concat())
+            self.merge_records(usize::MAX, |trace| [&trace.earlier_fault_starts[..], &trace.lifecycle_records].concat())
         {
             lifecycle_log.push_record(index, record);
         }
         let records =
-            self.merge_records(|trace| (trace.final_start_index..).zip(trace.final_records.iter().copied()).collect());
+            self.merge_records(MAX_FINAL_RECORD_COUNT, |trace| (trace.final_start_index..).zip(trace.final_records.iter().copied()).collect());
         let consecutive_records =
             records.iter().rev().zip((0..event_count).rev()).take_while(|&(&(index, _), expected)| index == expected);
         let final_records = &records[records.len() - consecutive_records.count().min(MAX_FINAL_RECORD_COUNT)..];

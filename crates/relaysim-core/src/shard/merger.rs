@@ -1,7 +1,7 @@
 //! Merges the traces of all shards into one, in the order of (tick, shard), and decides where it ends.
 
 use super::history::find_next_checkpoint;
-use super::tick_log::TickLog;
+use super::tick_log::TickIndex;
 use crate::trace::HashState;
 use relaysim_model::{
     AddressId, Checkpoint, EventKind, RunCounters, RunSummary, ShardDefinition, ShardEndReason, ShardEnding,
@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, VecDeque};
 #[derive(Default)]
 pub(super) struct ShardRecord {
     committed_tick: u64,
-    tick_log: TickLog,
+    tick_log: TickIndex,
     totals: Vec<ShardTotals>,
     /// The definitions that have no merged identifier yet.
     definitions: VecDeque<(u64, ShardDefinition)>,
@@ -112,7 +112,7 @@ impl ShardMerger {
             return;
         }
         record.committed_tick = message.committed_tick;
-        record.tick_log.append_blocks(&message.tick_blocks);
+        record.tick_log.append_blocks(message.tick_blocks);
         record.totals.extend(message.totals);
         record.definitions.extend(message.definitions);
         self.merge_ticks(self.shards.iter().map(|record| record.committed_tick).min().unwrap_or(0));

@@ -32,8 +32,10 @@ use relaysim_model::{
     RunCounters, ShardDefinition, ShardEndReason, ShardEnding, ShardMessage, ShardObservation, ShardPhase, ShardTotals,
 };
 
-/// The supervisor holds the output of all shards until each has sent a message, and each message wakes it.
-const ROUNDS_PER_MESSAGE: u64 = 2048;
+/// The supervisor holds the output of all shards until each has sent a message. Without a core of its own, it stops all
+/// shards while it reads one. So they send one after this many events of the run, or else after this many rounds.
+const EVENTS_PER_MESSAGE: u64 = 1 << 20;
+const MAX_ROUNDS_PER_MESSAGE: u64 = 1 << 14;
 
 /// What the headers of a round say about the run.
 pub(crate) enum RoundOutcome {
@@ -58,6 +60,9 @@ pub(crate) struct Shard {
     /// What the shard is about to send to all shards. It is otherwise empty.
     pub(crate) fault_observations: Vec<FaultObservation>,
     set_up_event_count: u64,
+    /// The events of all shards until the latest imported round, and their number at the latest message.
+    run_event_count: u64,
+    reported_event_count: u64,
     /// The numbers of sites and addresses that `history` or the supervisor has.
     definition_counts: [usize; 2],
     /// The latest tick that started while an event was pending.
@@ -107,6 +112,8 @@ impl Shard {
             history: History::default(),
             fault_observations: Vec::new(),
             set_up_event_count: view.timeline.trace.event_count(),
+            run_event_count: 0,
+            reported_event_count: 0,
             definition_counts: view.count_definitions(),
             busy_tick: 0,
             is_leading: true,
@@ -114,6 +121,11 @@ impl Shard {
             waiting_panics: Vec::new(),
             end_reason: None,
         }
+    }
+
+    /// Whether the supervisor can take the schedule of the run from this shard, which has ended. All have the same one.
+    pub(crate) fn reports_schedule(&self) -> bool {
+        self.end_reason.is_none() || self.get_index() == 0
     }
 
     /// An import belongs to the first tick of its epoch, although the clock has not reached that.
@@ -207,8 +219,11 @@ impl Shard {
             return RoundOutcome::Pass(tick);
         }
         let headers = (0..self.exchange.get_shard_count()).map(|source| self.exchange.read_header(source, round));
-        match headers.clone().fold(u64::MAX, |tick, header| header.next_tick.min(tick)) {
-            _ if self.probe_limit.is_some_and(|limit| limit.is_reached(headers)) => RoundOutcome::Stop,
+        let (next_tick, event_count) = headers
+            .fold((u64::MAX, 0), |(tick, count), header| (header.next_tick.min(tick), count + header.event_count));
+        self.run_event_count = event_count;
+        match next_tick {
+            _ if self.probe_limit.is_some_and(|limit| limit.is_reached(next_tick, event_count)) => RoundOutcome::Stop,
             u64::MAX => RoundOutcome::Deadlock,
             next_tick => RoundOutcome::Continue(next_tick),
         }
@@ -224,7 +239,10 @@ impl Shard {
 
     /// Lets the supervisor write the output of the committed ticks, in every few rounds. Call it on the side heap.
     pub(crate) fn send_message_if_due(&mut self) {
-        if self.exchange.get_published_count().is_multiple_of(ROUNDS_PER_MESSAGE) {
+        if if exchange::variant(6) { self.exchange.get_published_count().is_multiple_of(2048) } else { self.run_event_count >= self.reported_event_count + EVENTS_PER_MESSAGE
+            || self.exchange.get_published_count().is_multiple_of(MAX_ROUNDS_PER_MESSAGE) }
+        {
+            self.reported_event_count = self.run_event_count;
             self.runtime.send_message(self.history.take_message());
         }
     }

@@ -2,7 +2,6 @@
 //!
 //! journal/shard-assignment.md has the alternatives, and the times for other limits.
 
-use super::exchange::RoundHeader;
 use super::merger::ShardMerger;
 use relaysim_model::HostLoads;
 
@@ -20,10 +19,9 @@ impl ProbeLimit {
         Self { last_tick: timeout_tick / TIMEOUT_DIVISOR }
     }
 
-    /// `headers` are those of all shards for one round, so all stop after the same round.
-    pub(super) fn is_reached(self, headers: impl Iterator<Item = RoundHeader> + Clone) -> bool {
-        headers.clone().all(|header| header.next_tick > self.last_tick)
-            || headers.map(|header| header.event_count).sum::<u64>() >= MAX_EVENT_COUNT
+    /// The arguments cover all shards in one round, so all stop after the same round.
+    pub(super) fn is_reached(self, next_tick: u64, event_count: u64) -> bool {
+        next_tick > self.last_tick || event_count >= MAX_EVENT_COUNT
     }
 }
 

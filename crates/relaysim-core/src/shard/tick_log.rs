@@ -22,6 +22,14 @@ pub(super) struct TickLog {
     previous: TickEntry,
 }
 
+/// The blocks that the supervisor has received from one shard. It keeps each message's vector, because copying them to a
+/// growing one stops the shards.
+#[derive(Default)]
+pub(super) struct TickIndex {
+    /// None is empty.
+    parts: Vec<Vec<u8>>,
+}
+
 fn write_number(bytes: &mut Vec<u8>, mut number: u64) {
     while number >= 0x80 {
         bytes.push(number as u8 | 0x80);
@@ -59,22 +67,27 @@ impl TickLog {
         self.previous = TickEntry::default();
     }
 
-    /// Removes all entries, for [`Self::append_blocks`] of another log.
+    /// Removes all entries, for [`TickIndex::append_blocks`].
     pub(super) fn take_blocks(&mut self) -> Vec<u8> {
         self.close_block();
         std::mem::take(&mut self.bytes)
     }
+}
 
-    pub(super) fn append_blocks(&mut self, blocks: &[u8]) {
-        self.bytes.extend_from_slice(blocks);
+impl TickIndex {
+    pub(super) fn append_blocks(&mut self, blocks: Vec<u8>) {
+        self.parts.extend((!blocks.is_empty()).then_some(blocks));
     }
 
-    /// Returns the last entry of the prefix that meets `is_earlier`, and the entry after it. It ignores an open block.
+    /// Returns the last entry of the prefix that meets `is_earlier`, and the entry after it.
     fn find_boundary(&self, is_earlier: impl Fn(&TickEntry) -> bool) -> [Option<TickEntry>; 2] {
-        let blocks = self.bytes.as_chunks::<BLOCK_SIZE>().0;
-        let block_count = blocks.partition_point(|block| list_entries(block).next().as_ref().is_some_and(&is_earlier));
+        let starts_earlier = |bytes: &[u8]| list_entries(bytes).next().as_ref().is_some_and(&is_earlier);
+        let parts = &self.parts[self.parts.partition_point(|part| starts_earlier(part)).saturating_sub(1)..];
+        let first_blocks = parts.first().map_or(&[][..], |part| part.as_chunks::<BLOCK_SIZE>().0);
+        let skipped_count = first_blocks.partition_point(|block| starts_earlier(block)).saturating_sub(1);
+        let blocks = parts.iter().flat_map(|part| part.as_chunks::<BLOCK_SIZE>().0).skip(skipped_count);
         let mut earlier = None;
-        for entry in blocks[block_count.saturating_sub(1)..].iter().flat_map(|block| list_entries(block)) {
+        for entry in blocks.flat_map(|block| list_entries(block)) {
             if !is_earlier(&entry) {
                 return [earlier, Some(entry)];
             }
@@ -109,7 +122,7 @@ mod tests {
         fn searches_agree_with_a_list(
             steps in prop::collection::vec((0..3_u64, 1..4_u64, prop_oneof![9 => Just(0), 1 => 0..50_u32], 0..50), 0..300),
         ) {
-            let (mut writer, mut reader, mut model) = (TickLog::default(), TickLog::default(), Vec::new());
+            let (mut writer, mut reader, mut model) = (TickLog::default(), TickIndex::default(), Vec::new());
             let mut entry = TickEntry::default();
             for (tick_step, count_step, shift, flush_choice) in steps {
                 entry.tick += tick_step << shift;
@@ -117,10 +130,10 @@ mod tests {
                 writer.push_entry(entry);
                 model.push(entry);
                 if flush_choice == 0 {
-                    reader.append_blocks(&writer.take_blocks());
+                    reader.append_blocks(writer.take_blocks());
                 }
             }
-            reader.append_blocks(&writer.take_blocks());
+            reader.append_blocks(writer.take_blocks());
             for TickEntry { tick, event_count } in model.iter().copied().chain([TickEntry::default()]) {
                 for (tick, index) in [(tick, event_count.saturating_sub(1)), (tick + 1, event_count)] {
                     let earlier = model.iter().rfind(|entry| entry.tick < tick);

@@ -160,7 +160,9 @@ pub(crate) fn summarize_state(world: &World) -> RunSummary {
 
 fn create_summary(world: &World, result: RunResult, prefix: TracePrefix) -> RunSummary {
     let topology = world.get_topology();
-    let (schedule, unfired_fault_count) = world.faults.summarize_faults(&topology);
+    let has_schedule = world.shard.as_ref().is_none_or(|shard| shard.reports_schedule());
+    let (schedule, unfired_fault_count) =
+        if has_schedule { world.faults.summarize_faults(&topology) } else { Default::default() };
     RunSummary {
         result,
         trace_hash: prefix.hash,
