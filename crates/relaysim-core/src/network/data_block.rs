@@ -120,15 +120,34 @@ impl BlockPool {
         segment_size: u32,
         write_data: impl FnOnce(&mut [u8]),
     ) -> BlockSlice {
+        self.fill_block(length, segment_size, |hashes, data| {
+            write_data(data);
+            for (index, segment) in data.chunks(segment_size as usize).enumerate() {
+                hashes.as_chunks_mut().0[index] = hash_data(segment).to_ne_bytes();
+            }
+        })
+    }
+
+    /// Copies segments that another shard has sent. Only a sender reads their hashes, so the block has none.
+    #[inline(always)]
+    pub(super) fn import_block(&mut self, segments: &[u8], segment_size: u32) -> BlockSlice {
+        self.fill_block(segments.len(), segment_size, |_, data| data.copy_from_slice(segments))
+    }
+
+    /// `write_block` receives the space for the hashes and that for the data.
+    #[inline(always)]
+    fn fill_block(
+        &mut self,
+        length: usize,
+        segment_size: u32,
+        write_block: impl FnOnce(&mut [u8], &mut [u8]),
+    ) -> BlockSlice {
         let (end, class) = (DATA_OFFSET + length, get_size_class(DATA_OFFSET + length));
         let mut block =
             self.0[class].pop().unwrap_or_else(|| std::iter::repeat_n(0, MIN_BLOCK_SIZE << class).collect());
         self.0[class].last().inspect(|block| prefetch_reference_count(block));
         let (hashes, data) = Rc::make_mut(&mut block)[..end].split_at_mut(DATA_OFFSET);
-        write_data(data);
-        for (index, segment) in data.chunks(segment_size as usize).enumerate() {
-            hashes.as_chunks_mut().0[index] = hash_data(segment).to_ne_bytes();
-        }
+        write_block(hashes, data);
         BlockSlice { block, start: DATA_OFFSET as u16, end: end as u16, segment_size: segment_size as u16 }
     }
 

@@ -9,7 +9,7 @@ use super::announcements::Announcement;
 use super::arrivals::Arrival;
 use super::packet::{Packet, PacketHeader};
 use crate::timeline::Timeline;
-use relaysim_model::HostId;
+use relaysim_model::{HostId, SegmentHeader};
 use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_lines};
 use std::mem::MaybeUninit;
 use std::net::{IpAddr, Ipv6Addr};
@@ -21,6 +21,7 @@ const IMPORT_PREFETCH_DISTANCE: usize = 2048;
 /// No arrival has these keys, which mark the other kinds of records.
 const ANNOUNCEMENT_KEY: u64 = u64::MAX;
 const ADDRESSES_KEY: u64 = u64::MAX - 1;
+const BURST_KEY: u64 = u64::MAX - 2;
 
 /// The start of a record. That of a packet is its `Arrival::order_key` and its header, and is followed by its payload.
 #[derive(Clone, Copy)]
@@ -35,6 +36,13 @@ const _: () = assert!(size_of::<Record<(u64, Announcement)>>() <= RECORD_ALIGNME
 
 /// The source and the destination of the next packet, if either was interned after set-up, and so differs between shards.
 type AddressPair = [Ipv6Addr; 2];
+
+/// Describes the data of the next packet, which follows this record. That of the packet then has only a segment header.
+#[derive(Clone, Copy)]
+struct BurstLayout {
+    length: usize,
+    segment_size: u32,
+}
 
 #[derive(Default)]
 struct Outbox {
@@ -150,29 +158,19 @@ impl Network {
             outbox.arrivals.get(index + EXPORT_PREFETCH_DISTANCE).inspect(|next| next.packet.prefetch_payload());
             first_ns = Some(first_ns.map_or(packet.scheduled_ns, |first_ns| first_ns.min(packet.scheduled_ns)));
             let addresses = [packet.source_address, packet.destination_address];
-            let mut write_packet = |packet: &Packet| {
-                if addresses.iter().any(|address| address.0 >= self.exchange.common_address_count) {
-                    let ips: AddressPair = addresses.map(|address| match self.addresses.get_ip(address) {
-                        IpAddr::V4(ip) => ip.to_ipv6_mapped(),
-                        IpAddr::V6(ip) => ip,
-                    });
-                    writer.write_record(ADDRESSES_KEY, ips, [&[]; 2])?;
-                }
-                writer.write_record(
-                    *order_key,
-                    **packet,
-                    [packet.payload(), packet.get_block().map_or(&[], |data| data)],
-                )
-            };
-            if packet.is_burst() {
-                let mut burst = packet.clone();
-                while let Some(segment) = burst.split_first_segment() {
-                    write_packet(&segment)?;
-                }
-                write_packet(&burst)?;
-            } else {
-                write_packet(packet)?;
+            if addresses.iter().any(|address| address.0 >= self.exchange.common_address_count) {
+                let ips: AddressPair = addresses.map(|address| match self.addresses.get_ip(address) {
+                    IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+                    IpAddr::V6(ip) => ip,
+                });
+                writer.write_record(ADDRESSES_KEY, ips, [&[]; 2])?;
             }
+            let mut data = packet.get_block().map_or(&[][..], |data| data);
+            if packet.is_burst() {
+                let layout = BurstLayout { length: data.len(), segment_size: packet.get_data_length() as u32 };
+                writer.write_record(BURST_KEY, layout, [std::mem::take(&mut data), &[]])?;
+            }
+            writer.write_record(*order_key, **packet, [packet.payload(), data])?;
         }
         let ticks = outbox.announcements.drain(..).map(|(tick, _)| tick);
         let first_tick = ticks.chain(first_ns.map(|time_ns| timeline.clock.round_up_to_tick(time_ns))).min();
@@ -185,7 +183,7 @@ impl Network {
     /// # Safety
     /// `batch` must be one that [`Self::export_packets`] has written for this shard, in the same run.
     pub(crate) unsafe fn import_packets(&mut self, timeline: &mut Timeline, batch: &[u8]) {
-        let (mut offset, mut prefetch_offset, mut addresses) = (0, 0, None);
+        let (mut offset, mut prefetch_offset, mut addresses, mut burst_data) = (0, 0, None, None);
         let check_tick = |timeline: &Timeline, tick| {
             let current_tick = timeline.clock.get_current_tick();
             assert!(tick > current_tick, "a record for tick {tick} reached a shard at tick {current_tick}");
@@ -210,16 +208,31 @@ impl Network {
                     let ips = unsafe { read_record::<AddressPair>(bytes) }.body;
                     addresses = Some(ips.map(|ip| self.addresses.intern_address(timeline, ip.to_canonical()).id));
                 }
+                BURST_KEY => {
+                    // SAFETY: as above.
+                    let BurstLayout { length, segment_size } = unsafe { read_record(bytes) }.body;
+                    let record = &bytes[..size_of::<Record<BurstLayout>>() + length];
+                    burst_data = Some(self.import_burst_data(&record[record.len() - length..], segment_size));
+                    offset += record.len().next_multiple_of(RECORD_ALIGNMENT) - RECORD_ALIGNMENT;
+                    prefetch_offset = prefetch_offset.max(offset);
+                }
                 order_key => {
                     // SAFETY: as above.
                     let mut header = unsafe { read_record::<PacketHeader>(bytes) }.body;
                     if let Some(addresses) = addresses.take() {
                         [header.source_address, header.destination_address] = addresses;
                     }
-                    let (length, tick) =
-                        (usize::from(header.length), timeline.clock.round_up_to_tick(header.scheduled_ns));
+                    let tick = timeline.clock.round_up_to_tick(header.scheduled_ns);
                     check_tick(timeline, tick);
-                    let packet = Packet::new(header, &bytes[RECORD_ALIGNMENT..][..length]);
+                    let length = if burst_data.is_some() { SegmentHeader::LENGTH } else { header.length.into() };
+                    let payload = &bytes[RECORD_ALIGNMENT..][..length];
+                    let packet = match burst_data.take() {
+                        Some(data) => {
+                            let (segment_header, _) = SegmentHeader::decode(payload).expect("a shard has encoded it");
+                            Packet::with_block(header, &segment_header, data)
+                        }
+                        None => Packet::new(header, payload),
+                    };
                     self.arrivals.schedule_arrival(timeline, tick, Arrival { order_key, packet });
                     offset += length.next_multiple_of(RECORD_ALIGNMENT);
                 }

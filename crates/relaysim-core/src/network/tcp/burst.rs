@@ -4,6 +4,7 @@
 use super::TcpSocketId;
 use crate::executor::Executor;
 use crate::network::Network;
+use crate::network::data_block::BlockSlice;
 use crate::network::link::Transit;
 use crate::network::packet::{Packet, PacketHeader, combine_hashes, hash_segment_header};
 use crate::network::route::Route;
@@ -67,6 +68,12 @@ impl Network {
         if let Some(ended) = pending {
             self.schedule_arrival(timeline, create_packet(ended.header, ended.sequence, ended.length), ended.delay_ns);
         }
+    }
+
+    /// Returns the data of a burst that another shard has sent.
+    #[inline]
+    pub(in crate::network) fn import_burst_data(&mut self, segments: &[u8], segment_size: u32) -> BlockSlice {
+        self.tcp.effects.block_pool.import_block(segments, segment_size)
     }
 
     /// Receives all segments of `burst` but the last, which remains in it.
