@@ -94,6 +94,7 @@ pub fn spin_until(is_ready: &dyn Fn() -> bool) {
     while !(0..SPIN_COUNT).inspect(|_| pause_processor()).any(|_| is_ready()) && !yield_core() {
         // The watchdog counts CPU time, and a wait is no hang.
         state::report_progress();
+        crate::shard_prefault::prefault_heap();
     }
 }
 

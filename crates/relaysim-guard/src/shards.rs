@@ -55,7 +55,7 @@ fn start_processes(count: usize) -> io::Result<ForkedProcess> {
                 exit_with_parent(supervisor_id)?;
                 watchdog::resume_timer();
                 shard_phases::SHARD_INDEX.store(index, Relaxed);
-                return Ok(ForkedProcess::Shard(index, SHARD_MEMORY.start..shard_phases::TABLE_ADDRESS));
+                return Ok(ForkedProcess::Shard(index, SHARD_MEMORY.start..crate::shard_prefault::REQUEST_ADDRESS));
             }
             call_kernel(libc::SYS_close, [writer])?;
             processes.process_ids.push(process_id);

@@ -46,6 +46,9 @@ impl ShardRuntime for ForkingRuntime {
 
     fn set_phase(&self, phase: ShardPhase) {
         guard::set_shard_phase(phase);
+        if phase == ShardPhase::Exchanging {
+            guard::prefault_heap();
+        }
     }
 
     fn send_message(&self, message: ShardMessage) {
