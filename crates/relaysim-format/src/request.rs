@@ -90,6 +90,10 @@ pub struct Capture {
     /// Whether the summary of a pass lacks `schedule`, `trace` and `names`, which only its bundle needs. Older builds ignore it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub omits_pass_excerpt: bool,
+    /// Whether shards may run up to the timer of an idle client, so that the result can be
+    /// [`RunResult::MISPREDICTED_END_MESSAGE`](crate::RunResult::MISPREDICTED_END_MESSAGE). Older builds ignore it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub predicts_end: bool,
     /// Whether the recorded values of a run with one shard also have fine buckets. Older builds ignore it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub records_fine_buckets: bool,

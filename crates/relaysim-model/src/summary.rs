@@ -104,6 +104,12 @@ pub enum RunResult {
     UsageError(String),
 }
 
+impl RunResult {
+    /// The usage error of a sharded execution that has predicted a later end than the real one. It must be repeated
+    /// without predictions.
+    pub const MISPREDICTED_END_MESSAGE: &str = "a client returned before its timer, up to which other shards have run";
+}
+
 /// Event totals of a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunCounters {

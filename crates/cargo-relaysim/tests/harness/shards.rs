@@ -326,6 +326,20 @@ fn probe_assigns_the_hosts_of_a_seed_and_its_bundle_records_that() {
     assert_eq!(other.bundle.spec.shard_assignment, bundle.spec.shard_assignment);
 }
 
+#[test]
+fn seed_whose_end_was_mispredicted_runs_again() {
+    let mut request = create_sharded_request("early_client", 2, &[]);
+    let expected = execute_request(&request).summary;
+    assert_eq!(expected.result, RunResult::Passed);
+    let actual = EXECUTABLE.execute_seed(&request, &Cancellation::new()).unwrap().summary;
+    assert_eq!(actual, expected);
+    request.capture.predicts_end = true;
+    assert_eq!(
+        execute_request(&request).summary.result,
+        RunResult::UsageError(RunResult::MISPREDICTED_END_MESSAGE.into())
+    );
+}
+
 /// The last shard has the poll. Its tick also has a restart in an earlier shard, which the trace of the hang lacks.
 #[test]
 fn long_poll_that_a_first_attempt_takes_for_a_hang_is_no_mismatch() {

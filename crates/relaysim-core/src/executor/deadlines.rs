@@ -5,7 +5,7 @@
 //!
 //! Invariant: between instants, a slot with timers has a pending deadline check at or before the earliest of them.
 
-use super::Executor;
+use super::{Executor, IncarnationId};
 use crate::task_key::TaskKey;
 use crate::timeline::{EntryHandle, Event, Timeline, TimerTarget};
 use relaysim_prefetch::prefetch_slot;
@@ -76,6 +76,12 @@ impl Executor {
             slot.deadlines.timer_count -= 1;
             self.deadline_count -= 1;
         }
+    }
+
+    /// If `owner` has one task, returns the tick of the first timer in its slot.
+    pub(crate) fn find_only_task_deadline(&self, owner: IncarnationId, current_tick: u64) -> Option<u64> {
+        let owner = Some(self.get_incarnation(owner)).filter(|owner| owner.task_count == 1)?;
+        self.slots[owner.newest_slot_index as usize].deadlines.list_ticks(current_tick).min()
     }
 
     /// Moves the slot's deadline check to the earlier `tick`.

@@ -46,6 +46,11 @@ impl HostTable {
         }
     }
 
+    pub(crate) fn has_socket(&self, owner: &Incarnation) -> bool {
+        let usage = &self.get_host(owner.host).descriptors;
+        usage.incarnation_number == owner.number && usage.open_count > 0
+    }
+
     pub(crate) fn get_descriptor_limit(&self, host: HostId) -> Option<u32> {
         self.states.get(host.0 as usize)?.descriptors.host_limit
     }

@@ -18,7 +18,9 @@ pub(super) fn start_shards(options: &ShardOptions, timeout: Duration) -> bool {
     hooks.call_on_side_heap(|| match runtime.start_shards(shard_count) {
         ShardRole::Shard(index, memory) => with_world(|world| {
             world.enter_shard(&assignment, index as u8, is_probe);
-            let shard = Shard::new(options, (index, memory), &assignment, world.stop_tick, world.get_shard_view());
+            let mut shard = Shard::new(options, (index, memory), &assignment, world.stop_tick, world.get_shard_view());
+            shard.watched_client =
+                world.select_watched_client(options, &assignment, index as u8).filter(|_| runtime.predicts_end());
             world.shard = Some(Box::new(shard));
             true
         }),
@@ -130,8 +132,11 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
     if current_tick == world.stop_tick {
         world.start_pending_branch(timeout_tick);
     }
-    if world.hosts.running_client_count == 0 && get_shard(&mut world.shard).is_leading {
-        world.with_side_heap(|world| get_shard(&mut world.shard).start_following(current_tick));
+    if world.hosts.running_client_count == 0
+        && get_shard(&mut world.shard).is_leading
+        && !world.with_side_heap(|world| get_shard(&mut world.shard).start_following(current_tick))
+    {
+        return Some(RunResult::UsageError(RunResult::MISPREDICTED_END_MESSAGE.into()));
     }
     loop {
         let (next_tick, last_tick) = (world.find_next_tick(), get_shard(&mut world.shard).epochs.get_last_tick());
@@ -152,17 +157,20 @@ pub(super) fn advance_shard(world: &mut World, timeout: Duration, timeout_tick: 
             return Some(RunResult::UsageError(get_shard(&mut world.shard).describe_overflow()));
         }
         // The tick of a conflict depends on the progress of other shards, so it must not reach the run's stack.
+        let is_timeout = current_tick == timeout_tick;
         let outcome = world.with_side_heap(|world| {
-            match world.hooks.shared_state.and_then(|detector| detector.get_conflict_tick()) {
+            let outcome = match world.hooks.shared_state.and_then(|detector| detector.get_conflict_tick()) {
                 Some(tick) if tick <= last_tick => RoundOutcome::Stop,
-                _ => get_shard(&mut world.shard).wait_for_outcome(current_tick == timeout_tick),
+                _ => get_shard(&mut world.shard).wait_for_outcome(is_timeout),
+            };
+            if let (RoundOutcome::Continue(next_tick), false) = (&outcome, is_timeout) {
+                start_round(world, *next_tick);
             }
+            outcome
         });
         match outcome {
-            RoundOutcome::Continue(_) if current_tick == timeout_tick => {
-                return Some(stop_shard(world, Some(Stall::Timeout(timeout))));
-            }
-            RoundOutcome::Continue(next_tick) => start_round(world, next_tick),
+            RoundOutcome::Continue(_) if is_timeout => return Some(stop_shard(world, Some(Stall::Timeout(timeout)))),
+            RoundOutcome::Continue(_) => import_round(world),
             RoundOutcome::Pass(end_tick) => {
                 // No event is left before that tick, but the check of a cancelled timer can be.
                 while world.timeline.clock.get_current_tick() < end_tick {
@@ -195,6 +203,9 @@ fn finish_round(world: &mut World, next_tick: u64) -> Option<()> {
                 })
             });
         }
+        if let Some(tick) = get_shard(&mut world.shard).watched_client.and_then(|host| world.predict_wake_tick(host)) {
+            get_shard(&mut world.shard).predict_extent(tick);
+        }
         let World { shard, timeline, network, monitors, .. } = world;
         let result = get_shard(shard).finish_round(timeline, network, monitors.get_exports(timeline), next_tick);
         monitors.clear_exports();
@@ -202,24 +213,26 @@ fn finish_round(world: &mut World, next_tick: u64) -> Option<()> {
     })
 }
 
+/// Call it on the side heap.
 fn start_round(world: &mut World, next_tick: u64) {
-    world.with_side_heap(|world| {
-        let World { shard, markers, values, stop_tick, .. } = world;
-        get_shard(shard).start_round(next_tick.min(*stop_tick), |observation| {
-            observation.add_to_totals(&mut markers.reach_counts, values)
-        });
-        let first_tick = get_shard(shard).epochs.get_first_tick();
-        world.report_tasks_before(first_tick * world.timeline.clock.resolution_ns);
-        get_shard(&mut world.shard).send_message_if_due();
-        if world.faults.needs_observations() {
-            with_observations(world, |world, observations| {
-                get_shard(&mut world.shard).import_observations(observations);
-                let (injector, mut context) = world.borrow_injector();
-                injector.apply_observations(&mut context, observations);
-                observations.clear();
-            });
-        }
+    let World { shard, markers, values, stop_tick, .. } = world;
+    get_shard(shard).start_round(next_tick.min(*stop_tick), |observation| {
+        observation.add_to_totals(&mut markers.reach_counts, values)
     });
+    let first_tick = get_shard(shard).epochs.get_first_tick();
+    world.report_tasks_before(first_tick * world.timeline.clock.resolution_ns);
+    get_shard(&mut world.shard).send_message_if_due();
+    if world.faults.needs_observations() {
+        with_observations(world, |world, observations| {
+            get_shard(&mut world.shard).import_observations(observations);
+            let (injector, mut context) = world.borrow_injector();
+            injector.apply_observations(&mut context, observations);
+            observations.clear();
+        });
+    }
+}
+
+fn import_round(world: &mut World) {
     let event_count = world.timeline.trace.event_count();
     // The addresses of the batches depend on the number of rounds, which a generator and its schedule do not share.
     let World { hooks, shard, timeline, network, monitors, .. } = world;

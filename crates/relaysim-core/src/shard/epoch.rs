@@ -30,7 +30,7 @@ pub(crate) struct EpochSchedule {
 impl EpochSchedule {
     /// No packet reaches another shard in fewer than `lookahead` ticks, which must be positive.
     pub(super) fn new(lookahead: u64, is_sparse: bool) -> Self {
-        let epoch_length = (lookahead / if is_sparse && !super::exchange::variant(4) { MIN_SPARSE_DELAY } else { MIN_DELAY }).max(1);
+        let epoch_length = (lookahead / if is_sparse { MIN_SPARSE_DELAY } else { MIN_DELAY }).max(1);
         let delay = lookahead / epoch_length;
         let mut rounds = VecDeque::with_capacity(delay as usize);
         rounds.push_back(Round { epoch: 0, arrival_tick: u64::MAX });

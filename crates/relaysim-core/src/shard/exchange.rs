@@ -5,7 +5,8 @@
 //! never waits for space, and the pages in use are only those of the largest round.
 //!
 //! A round costs what it takes to move its cache lines between cores. So the header of an arena is also the flag that
-//! publishes it, and batches are written past the caches. journal/shard-rounds.md has the measurements.
+//! publishes it, batches are written past the caches, and an export overlaps the misses of the next import.
+//! journal/shard-rounds.md has the measurements.
 //!
 //! A shard that sleeps is woken only when another is about to wait or end, or has run a whole lookahead. With few cores,
 //! each shard therefore runs as far as it can between two switches.
@@ -20,6 +21,7 @@ use crate::timeline::Timeline;
 use relaysim_model::{ShardCount, ShardPhase};
 use relaysim_prefetch::{CACHE_LINE_SIZE, prefetch_line_for_write, prefetch_lines};
 use std::cell::Cell;
+use std::hint::select_unpredictable;
 use std::mem::MaybeUninit;
 
 /// Two cache lines, because the processor fetches them in pairs.
@@ -32,8 +34,8 @@ const END_TABLE_OFFSET: usize = SLEEPER_TABLE_OFFSET + ShardCount::MAX.get() * s
 const BATCH_ALIGNMENT: usize = CACHE_LINE_SIZE;
 const MAX_ARENA_SIZE: usize = 1 << 30;
 const PAGE_SIZE: usize = 4096;
-/// The start of each batch is prefetched up to this many lines.
-const MAX_PREFETCHED_LINE_COUNT: usize = 12;
+/// The lines of each batch that are prefetched before any import. A count that depends on the batch is mispredicted.
+const PREFETCHED_LINE_COUNT: usize = 4;
 /// The sleeper's word of a shard in [`Exchange::wait_for_tick`].
 const FOLLOWER: u32 = 2;
 
@@ -80,8 +82,9 @@ pub(super) struct Exchange {
     published_count: u64,
     /// Every shard has published this many rounds.
     complete_count: u64,
-    /// A tick that a leader has published.
+    /// A tick that `leader` has published.
     known_extent: Cell<u64>,
+    leader: Cell<usize>,
 }
 
 /// Keeps earlier loads and stores before later stores, and earlier loads before later loads.
@@ -145,15 +148,6 @@ fn finish_streaming() {
     };
 }
 
-/// Experiment: a script patches the second word in the executable.
-static VARIANTS: [u64; 2] = [0x5641_5249_414e_5453, 0];
-
-#[inline(always)]
-pub(crate) fn variant(bit: u32) -> bool {
-    // SAFETY: the word is a static.
-    unsafe { (&raw const VARIANTS[1]).read_volatile() >> bit & 1 == 1 }
-}
-
 /// Keeps the low bits of `round`, which suffice because all shards are within a few rounds of each other.
 fn encode_round(round: u64) -> u32 {
     (round as u32) << 1 | 1
@@ -171,7 +165,7 @@ impl Exchange {
         let arena_size =
             ((memory.size - STATUS_TABLE_SIZE) / (shard_count * (arena_count as usize + 1))).min(MAX_ARENA_SIZE);
         // Odd numbers of pages and of lines keep the starts of the arenas in different sets of the TLB and the caches.
-        let arena_size = if variant(0) {((arena_size / STATUS_SIZE - 1) | 1) * STATUS_SIZE} else {(arena_size / PAGE_SIZE - 2 | 1) * PAGE_SIZE + STATUS_SIZE};
+        let arena_size = ((arena_size / PAGE_SIZE - 2) | 1) * PAGE_SIZE + STATUS_SIZE;
         let header_size = (size_of::<ArenaHeader>() + shard_count * size_of::<u32>()).next_multiple_of(BATCH_ALIGNMENT);
         Self {
             runtime,
@@ -185,6 +179,7 @@ impl Exchange {
             published_count: 0,
             complete_count: 0,
             known_extent: Cell::new(0),
+            leader: Cell::new(index),
         }
     }
 
@@ -229,7 +224,7 @@ impl Exchange {
         mut write_batch: impl FnMut(usize, &mut [MaybeUninit<u8>]) -> Option<usize>,
     ) -> Option<()> {
         let (arena, mut offset) = (self.locate_arena(self.index, self.published_count), self.header_size);
-        let imported_round = (self.published_count + 1).checked_sub(self.delay).filter(|_| self.delay > 1 && !variant(1));
+        let imported_round = (self.published_count + 1).checked_sub(self.delay).filter(|_| self.delay > 1);
         if let Some(round) = imported_round {
             (0..self.shard_count).for_each(|source| prefetch_lines(self.locate_arena(source, round), 1));
         }
@@ -251,15 +246,15 @@ impl Exchange {
                 };
                 let length = length.next_multiple_of(BATCH_ALIGNMENT);
                 assert!(offset + length <= self.arena_size, "a batch of {length} bytes at {offset} exceeds its arena");
-                if variant(5) { arena.add(offset).copy_from_nonoverlapping(self.locate_buffer(), length) } else {
-                stream_lines(self.locate_buffer(), arena.add(offset), length);}
+                stream_lines(self.locate_buffer(), arena.add(offset), length);
                 offset += length;
             }
             end_offset.write(offset as u32);
         }
-        if !variant(2) { prefetch_line_for_write(arena); }
+        prefetch_line_for_write(arena);
+        prefetch_lines(self.locate_status(self.leader.get()), 1);
         imported_round.inspect(|&round| self.prefetch_batches(round));
-        if offset > self.header_size && !variant(5) {
+        if offset > self.header_size {
             finish_streaming();
         }
         // A waiting shard takes the header's line after each write, so all are together.
@@ -272,10 +267,13 @@ impl Exchange {
     fn prefetch_batches(&self, round: u64) {
         for source in (0..self.shard_count).filter(|&source| self.has_published(source, round)) {
             order_accesses();
-            for destination in [self.index, source] {
+            for (destination, line_count) in [(self.index, PREFETCHED_LINE_COUNT), (source, 1)] {
                 // SAFETY: `source` has published the round, and this shard has yet to import it.
                 let batch = unsafe { self.locate_batch(source, round, destination) };
-                prefetch_lines(batch, (batch.len() / CACHE_LINE_SIZE).min(MAX_PREFETCHED_LINE_COUNT));
+                prefetch_lines(
+                    select_unpredictable(batch.is_empty(), self.locate_buffer().cast_const(), batch.cast()),
+                    line_count,
+                );
             }
         }
     }
@@ -389,8 +387,9 @@ impl Exchange {
             return Some(tick);
         }
         let mut last_tick = Some(0);
-        for extent in (0..self.get_shard_count()).map(|shard| self.read_run_extent(shard)) {
+        for (shard, extent) in (0..self.get_shard_count()).map(|shard| (shard, self.read_run_extent(shard))) {
             if extent >> 1 >= tick {
+                self.leader.set(shard);
                 self.known_extent.set(extent >> 1);
                 return Some(tick);
             }
@@ -414,7 +413,7 @@ impl Exchange {
     pub(super) fn wait_for_round(&mut self, round: u64) -> bool {
         if !self.is_round_ready(round) {
             self.wait_until_ready(encode_round(round), ShardPhase::Exchanging, &|| self.is_round_ready(round));
-            if !variant(1) { self.prefetch_batches(round); }
+            self.prefetch_batches(round);
         }
         order_accesses();
         let is_complete = (0..self.get_shard_count()).all(|shard| self.has_published(shard, round));

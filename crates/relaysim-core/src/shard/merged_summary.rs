@@ -105,8 +105,8 @@ impl ShardMerger {
                 candidates.extend(tick.map(|tick| (tick, shard, index, record)));
             }
         }
-        let mut ticks = Vec::from_iter(candidates.iter().map(|&(tick, ..)| tick));
-        let first_tick = ticks.len().checked_sub(min_count).map_or(0, |index| *ticks.select_nth_unstable(index).1);
+        candidates.sort_unstable_by_key(|&(tick, shard, index, _)| (tick, shard, index));
+        let first_tick = candidates.len().checked_sub(min_count).map_or(0, |position| candidates[position].0);
         let mut records = select_records(&self.set_up.trace);
         for (tick, shard, index, record) in candidates.into_iter().filter(|&(tick, ..)| tick >= first_tick) {
             records.push((index + self.count_foreign_events(shard, tick), self.translate_record(shard, record)));
@@ -122,8 +122,9 @@ impl ShardMerger {
         {
             lifecycle_log.push_record(index, record);
         }
-        let records =
-            self.merge_records(MAX_FINAL_RECORD_COUNT, |trace| (trace.final_start_index..).zip(trace.final_records.iter().copied()).collect());
+        let records = self.merge_records(MAX_FINAL_RECORD_COUNT, |trace| {
+            (trace.final_start_index..).zip(trace.final_records.iter().copied()).collect()
+        });
         let consecutive_records =
             records.iter().rev().zip((0..event_count).rev()).take_while(|&(&(index, _), expected)| index == expected);
         let final_records = &records[records.len() - consecutive_records.count().min(MAX_FINAL_RECORD_COUNT)..];

@@ -29,7 +29,8 @@ use exchange::{Exchange, RoundHeader};
 use history::History;
 use probe::ProbeLimit;
 use relaysim_model::{
-    RunCounters, ShardDefinition, ShardEndReason, ShardEnding, ShardMessage, ShardObservation, ShardPhase, ShardTotals,
+    HostId, RunCounters, ShardDefinition, ShardEndReason, ShardEnding, ShardMessage, ShardObservation, ShardPhase,
+    ShardTotals,
 };
 
 /// The supervisor holds the output of all shards until each has sent a message. Without a core of its own, it stops all
@@ -69,6 +70,9 @@ pub(crate) struct Shard {
     pub(crate) busy_tick: u64,
     /// Whether the shard has a running client.
     pub(crate) is_leading: bool,
+    /// The client from whose timers the shard predicts the extent of the run.
+    pub(crate) watched_client: Option<HostId>,
+    predicted_tick: u64,
     /// The task of the last of `waiting_panics`.
     pub(crate) panicking_task: Option<crate::task_key::TaskKey>,
     pub(crate) waiting_panics: Vec<(u64, Option<relaysim_model::Failure>)>,
@@ -117,6 +121,8 @@ impl Shard {
             definition_counts: view.count_definitions(),
             busy_tick: 0,
             is_leading: true,
+            watched_client: None,
+            predicted_tick: 0,
             panicking_task: None,
             waiting_panics: Vec::new(),
             end_reason: None,
@@ -239,8 +245,8 @@ impl Shard {
 
     /// Lets the supervisor write the output of the committed ticks, in every few rounds. Call it on the side heap.
     pub(crate) fn send_message_if_due(&mut self) {
-        if if exchange::variant(6) { self.exchange.get_published_count().is_multiple_of(2048) } else { self.run_event_count >= self.reported_event_count + EVENTS_PER_MESSAGE
-            || self.exchange.get_published_count().is_multiple_of(MAX_ROUNDS_PER_MESSAGE) }
+        if self.run_event_count >= self.reported_event_count + EVENTS_PER_MESSAGE
+            || self.exchange.get_published_count().is_multiple_of(MAX_ROUNDS_PER_MESSAGE)
         {
             self.reported_event_count = self.run_event_count;
             self.runtime.send_message(self.history.take_message());

@@ -45,6 +45,10 @@ pub trait ShardRuntime {
     /// Returns in the supervisor, and in `count` copies of its state.
     fn start_shards(&self, count: ShardCount) -> ShardRole;
 
+    /// In a shard: whether the run may end with [`relaysim_model::RunResult::MISPREDICTED_END_MESSAGE`]. It is no input of
+    /// the run, so it must not reach the run's stack.
+    fn predicts_end(&self) -> bool;
+
     /// In a shard: calls `is_ready` until that returns true, or until the shard should give its core away by sleeping.
     fn spin_until(&self, is_ready: &dyn Fn() -> bool);
 

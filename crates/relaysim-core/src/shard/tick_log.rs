@@ -39,8 +39,15 @@ fn write_number(bytes: &mut Vec<u8>, mut number: u64) {
 }
 
 fn read_number(bytes: &mut &[u8]) -> Option<u64> {
-    let digits = bytes.split_off(..=bytes.iter().position(|&byte| byte < 0x80)?)?;
-    Some(digits.iter().rev().fold(0, |number, &byte| number << 7 | u64::from(byte & 0x7f)))
+    let (mut number, mut shift) = (0, 0);
+    loop {
+        let &byte = bytes.split_off_first()?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Some(number);
+        }
+        shift += 7;
+    }
 }
 
 fn list_entries(mut block: &[u8]) -> impl Iterator<Item = TickEntry> {

@@ -229,7 +229,9 @@ impl TimerWheel {
         let level = self.word_bitmap.iter().position(|&words| words != 0)?;
         let word = level * 64 + self.word_bitmap[level].trailing_zeros() as usize;
         let (slot, shift) = (word * 64 + self.slot_bitmap[word].trailing_zeros() as usize, level as u32 * LEVEL_BITS);
-        Some((slot, self.chunks[self.heads[slot] as usize].tick >> shift << shift))
+        // The higher digits are those of the current tick, and reading the slot's chunk would miss the cache.
+        let digits = self.tick >> shift & !(SLOTS_PER_LEVEL as u64 - 1) | (slot % SLOTS_PER_LEVEL) as u64;
+        Some((slot, digits << shift))
     }
 
     #[cold]

@@ -1,11 +1,13 @@
 //! The world as one shard of a run.
 
 use super::{Monitors, World};
+use crate::executor::IncarnationId;
 use crate::network::{Coupling, CouplingCause};
 use crate::shard::{Assignment, HostGrouping, ShardMerger, ShardOptions, ShardView};
 use crate::trace::LoadCounter;
 use relaysim_model::{BusyHost, HostId, RunCounters, ShardProfile, ShardStatistics};
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 const BUSY_HOST_COUNT: usize = 5;
 
@@ -90,6 +92,25 @@ impl World {
         self.markers.reach_counts.values_mut().for_each(|count| *count = 0);
         self.values.values_mut().for_each(|distribution| *distribution = Default::default());
         self.watch_shared_state(shard.into());
+    }
+
+    /// Returns the last client of `shard`, if another shard has none and so follows.
+    pub(crate) fn select_watched_client(
+        &self,
+        options: &ShardOptions,
+        assignment: &Assignment,
+        shard: u8,
+    ) -> Option<HostId> {
+        let clients = self.hosts.list_ids().filter(|&host| self.hosts.get_host(host).is_client);
+        let shard_clients = BTreeMap::from_iter(clients.map(|host| (assignment.host_shards[host.0 as usize], host)));
+        shard_clients.get(&shard).copied().filter(|_| shard_clients.len() < options.count.get())
+    }
+
+    /// Returns the tick of the timer for which `client` waits, if it has neither a socket nor a second task.
+    pub(crate) fn predict_wake_tick(&self, client: HostId) -> Option<u64> {
+        let owner = Some(self.hosts.get_host(client).incarnation).filter(|&owner| owner != IncarnationId::NONE)?;
+        let tick = self.executor.find_only_task_deadline(owner, self.timeline.clock.get_current_tick())?;
+        (!self.network.hosts.has_socket(self.executor.get_incarnation(owner))).then_some(tick)
     }
 
     pub(crate) fn get_shard_view(&self) -> ShardView<'_> {

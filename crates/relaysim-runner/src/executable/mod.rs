@@ -174,8 +174,11 @@ impl Executable {
     pub fn execute_seed(&self, request: &RunRequest, cancellation: &Cancellation) -> Result<Execution, AttemptError> {
         self.check_guard_layers()?;
         let RunRequest { spec, hang_timeout, .. } = request;
-        if spec.shard_count.is_one() || spec.shard_assignment.is_some() {
+        if spec.shard_count.is_one() {
             return self.require_layers(self.execute_streaming(request, cancellation, |_| {})?);
+        }
+        if spec.shard_assignment.is_some() {
+            return self.execute_shards(request.clone(), cancellation);
         }
         // Without faults, the probe is the same for a generator, its saved schedule and every branch.
         let probe_spec =
@@ -183,8 +186,21 @@ impl Executable {
         let probe = RunRequest { hang_timeout: *hang_timeout, ..RunRequest::new(probe_spec) };
         let Execution { shard_assignment, wall_time, .. } = self.execute(&probe, cancellation)?;
         let spec = RunSpec { shard_assignment: shard_assignment.clone(), ..spec.clone() };
-        let execution = self.execute_streaming(&RunRequest { spec, ..request.clone() }, cancellation, |_| {})?;
-        self.require_layers(Execution { shard_assignment, wall_time: wall_time + execution.wall_time, ..execution })
+        let execution = self.execute_shards(RunRequest { spec, ..request.clone() }, cancellation)?;
+        Ok(Execution { shard_assignment, wall_time: wall_time + execution.wall_time, ..execution })
+    }
+
+    /// Lets the shards predict the end of the run, and repeats the execution if they were wrong.
+    fn execute_shards(&self, mut request: RunRequest, cancellation: &Cancellation) -> Result<Execution, AttemptError> {
+        request.capture.predicts_end = true;
+        let mut execution = self.execute(&request, cancellation)?;
+        if matches!(&execution.summary.result, RunResult::UsageError(text) if text == RunResult::MISPREDICTED_END_MESSAGE)
+        {
+            request.capture.predicts_end = false;
+            let repetition = self.execute(&request, cancellation)?;
+            execution = Execution { wall_time: execution.wall_time + repetition.wall_time, ..repetition };
+        }
+        self.require_layers(execution)
     }
 
     /// Executes `request` in a fresh process.

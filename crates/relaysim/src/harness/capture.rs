@@ -47,6 +47,10 @@ pub(super) fn enter_shard() {
     });
 }
 
+pub(super) fn predicts_end() -> bool {
+    access_state(|state| state.capture.predicts_end)
+}
+
 pub(super) fn get_task_list_time_ns() -> u64 {
     access_state(|state| state.capture.task_list_time_ns.unwrap_or(0))
 }

@@ -32,6 +32,10 @@ impl ShardRuntime for ForkingRuntime {
         }
     }
 
+    fn predicts_end(&self) -> bool {
+        capture::predicts_end()
+    }
+
     fn spin_until(&self, is_ready: &dyn Fn() -> bool) {
         guard::spin_until(is_ready);
     }

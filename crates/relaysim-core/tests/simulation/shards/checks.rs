@@ -1,16 +1,19 @@
 //! Monitors, the invariants of single hosts, packet filters, and the end of a pass.
 
-use super::threads::run_shards;
+use super::threads::{Inputs, run_shards};
 use super::traffic::add_traffic;
 use super::{add_faulty_traffic, assert_equal_runs, create_inputs, fail_after, list_seeds};
 use crate::scenario::{OK, assert_passed, ms, sleep};
 use relaysim_core::net::FilterAction;
 use relaysim_core::{HostState, Monitor, Sim, reach_marker, record_value};
 use relaysim_model::{FailureKind, Fault, Link, RunResult};
+use std::cell::Cell;
 use std::future::{pending, poll_fn};
+use std::pin::pin;
+use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::task::Poll;
+use std::task::{Poll, Waker};
 
 /// Unlike `sleep`, it takes exactly `duration_ms`.
 async fn wait_ms(duration_ms: u64) {
@@ -57,6 +60,39 @@ fn monitor_receives_every_value_up_to_the_end_in_one_order() {
         assert_passed(&summary);
         assert_eq!(*received.lock().unwrap(), [&expected[..]; 4].concat(), "{latency_ms} ms, until {end_ms} ms");
     }
+}
+
+/// The monitor wakes the client at 70 ms, and a host of another shard fails 2 ms after that.
+#[test]
+fn client_that_returns_before_its_timer_voids_only_a_predicting_execution() {
+    let set_up = |sim: &mut Sim| {
+        set_latency(sim, 20);
+        let (is_done, client_waker) = (Rc::new(Cell::new(false)), Rc::new(Cell::new(Waker::noop().clone())));
+        let (flag, waker) = (is_done.clone(), client_waker.clone());
+        let monitor = sim.add_monitor("done", move |(): (), _| {
+            flag.set(true);
+            waker.replace(Waker::noop().clone()).wake();
+            Ok::<_, String>(())
+        });
+        sim.add_client("client", async move {
+            let mut timer = pin!(sleep(ms(500)));
+            poll_fn(|context| {
+                client_waker.set(context.waker().clone());
+                if is_done.get() { Poll::Ready(OK) } else { timer.as_mut().poll(context).map(|()| OK) }
+            })
+            .await
+        });
+        sim.add_host("sender", move || async move {
+            wait_ms(50).await;
+            monitor.send_value(&());
+            wait_ms(22).await;
+            Err::<(), _>("after the end")
+        });
+    };
+    let [exact, predicted] =
+        [false, true].map(|predicts_end| run_shards(2, &Inputs { predicts_end, ..create_inputs(0) }, &set_up));
+    assert_eq!((exact.result, exact.end_time_ns), (RunResult::Passed, 70_000_000));
+    assert_eq!(predicted.result, RunResult::UsageError(RunResult::MISPREDICTED_END_MESSAGE.into()));
 }
 
 #[test]

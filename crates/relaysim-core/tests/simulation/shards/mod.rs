@@ -67,6 +67,7 @@ fn describe_events(summary: &RunSummary, host: HostId, partial_time_ns: u64) -> 
 fn assert_equal_runs(inputs: &Inputs, set_up: SetUp<'_>) -> RunSummary {
     let expected = run_shards(1, inputs, set_up);
     for shard_count in [2, 3, 8] {
+        let inputs = &Inputs { predicts_end: shard_count == 3, ..inputs.clone() };
         let (actual, context) =
             (run_shards(shard_count, inputs, set_up), format!("seed {}, {shard_count} shards", inputs.seed));
         assert_equal_summaries(&actual, &expected, &context);

@@ -19,6 +19,7 @@ pub struct Inputs {
     pub branch: Option<Branch>,
     pub assignment: Option<ShardAssignment>,
     pub is_probe: bool,
+    pub predicts_end: bool,
 }
 
 thread_local! {
@@ -33,7 +34,7 @@ enum Output {
 }
 
 enum ThreadRuntime {
-    Shard { index: usize, memory_address: usize, sender: Sender<(usize, Output)> },
+    Shard { index: usize, memory_address: usize, predicts_end: bool, sender: Sender<(usize, Output)> },
     Supervisor(Receiver<(usize, Output)>),
 }
 
@@ -47,6 +48,10 @@ impl ShardRuntime for ThreadRuntime {
         let &Self::Shard { index, memory_address, .. } = self else { return ShardRole::Supervisor };
         // SAFETY: `run_shards` has allocated the memory for these threads alone.
         ShardRole::Shard(index, unsafe { SharedMemory::new(memory_address as *mut u8, MEMORY_SIZE) })
+    }
+
+    fn predicts_end(&self) -> bool {
+        matches!(self, Self::Shard { predicts_end: true, .. })
     }
 
     fn spin_until(&self, _: &dyn Fn() -> bool) {}
@@ -98,7 +103,7 @@ impl ShardRuntime for ThreadRuntime {
 
 pub fn run_shards(shard_count: usize, inputs: &Inputs, set_up: &(dyn Fn(&mut Sim) + Sync)) -> RunSummary {
     let run_process = |runtime: ThreadRuntime| {
-        let Inputs { seed, schedule, branch, assignment, is_probe } = inputs.clone();
+        let Inputs { seed, schedule, branch, assignment, is_probe, .. } = inputs.clone();
         // Every stalled task gets one sample, so the result shows which were selected.
         let hooks = Hooks { capture_backtrace: Some(|| vec![get_process_index() as u64]), ..Hooks::default() };
         let runtime: &dyn ShardRuntime = Box::leak(Box::new(runtime));
@@ -116,7 +121,9 @@ pub fn run_shards(shard_count: usize, inputs: &Inputs, set_up: &(dyn Fn(&mut Sim
         for index in (0..shard_count).filter(|_| shard_count > 1) {
             let sender = sender.clone();
             scope.spawn(move || {
-                let summary = run_process(ThreadRuntime::Shard { index, memory_address, sender: sender.clone() });
+                let predicts_end = inputs.predicts_end;
+                let summary =
+                    run_process(ThreadRuntime::Shard { index, memory_address, predicts_end, sender: sender.clone() });
                 sender.send((index, Output::Summary(Box::new(summary)))).unwrap();
             });
         }
