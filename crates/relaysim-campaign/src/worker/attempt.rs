@@ -354,7 +354,7 @@ impl<C: Coordinator> Attempt<C> {
         // Such a pass is the verdict at once. Its excerpt is most of what the run writes and this process parses.
         request.capture.omits_pass_excerpt = repeated.is_none()
             && self.task.get_requirement() == Requirement::ConfirmFailure
-            && spec.shard_count.is_one()
+            && (spec.shard_count.is_one() || !self.is_compared_with_one_shard())
             && !self.context.coordinator.saves_passes();
         let is_replay = !spec.is_original_input(self.task.id.seed, &request.spec);
         let (build, permit) = self.acquire_run_image().await?;
@@ -618,12 +618,18 @@ impl<C: Coordinator> Attempt<C> {
         Ok(replay.await??)
     }
 
-    async fn compare_with_one_shard(&self, mut execution: SeedExecution) -> Result<SeedExecution, Interruption> {
+    /// Whether the seed also runs on one shard, if its campaign has several.
+    fn is_compared_with_one_shard(&self) -> bool {
         let (lease, seed) = (&self.task.lease, self.task.id.seed);
         let is_compared = |rate| is_compared_with_one_shard(rate, seed, lease.first_seeds.contains(&seed));
-        if execution.bundle.spec.shard_count.is_one() || !lease.options.verification_rate.is_some_and(is_compared) {
+        lease.options.verification_rate.is_some_and(is_compared)
+    }
+
+    async fn compare_with_one_shard(&self, mut execution: SeedExecution) -> Result<SeedExecution, Interruption> {
+        if execution.bundle.spec.shard_count.is_one() || !self.is_compared_with_one_shard() {
             return Ok(execution);
         }
+        let lease = &self.task.lease;
         let ((build, _permit), hang_timeout) = (self.acquire_resources().await?, lease.options.hang_timeout);
         let comparison = self.with_executable(&build, move |executable, cancellation| {
             compare_with_one_shard(executable, &mut execution, hang_timeout, cancellation).map(|()| execution)
