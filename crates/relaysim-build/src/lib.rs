@@ -64,7 +64,8 @@ pub use description::describe_target;
 pub use error::BuildError;
 pub use instruction_sites::record_instruction_sites;
 pub use options::BuildOptions;
-pub use pgo::{InstrumentedBuild, needs_edge_guards};
+pub use pgo::access_sites::{locate_selected_sites, write_logging_build, write_site_training_build};
+pub use pgo::{InstrumentedBuild, needs_edge_guards, uses_access_history};
 pub use profile::Optimization;
 pub use workspace::read_workspace;
 

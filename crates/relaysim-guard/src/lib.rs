@@ -48,6 +48,7 @@ pub use entropy::select_side_stream;
 pub use failure::{capture_backtrace, capture_whole_backtrace};
 pub use fork_server::fork_repeatedly;
 pub use isolation::{ProcessIsolation, add_library_statics, describe_foreign_reference};
+pub use memory::access_log::find_access_logger;
 pub use memory::address_space::SIGNAL_STACK_MIDPOINT;
 pub use memory::heaps::{can_suspend_stack, enter_print_scope, restart_side_heap, with_side_heap};
 pub use memory::owners::set_idle_flag;

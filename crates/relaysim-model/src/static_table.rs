@@ -70,6 +70,33 @@ pub mod stub_layout {
     pub const ADDRESS_SLOT_OFFSET: usize = 40;
     /// The offset of the address of the guard's function to which the initializers of lazy statics are redirected.
     pub const INITIALIZER_HOOK_OFFSET: usize = 48;
+    /// The offset of the entries of the guard's log of accesses. A 16-bit cursor, in units of 8 bytes, precedes them.
+    pub const ACCESS_ENTRIES_OFFSET: usize = 8;
+    /// An entry has a 64-bit address and a 32-bit site index.
+    pub const ACCESS_ENTRY_SIZE: usize = 16;
+
+    /// A jump to a stub that logs accesses. The guard writes it into the code, and later restores the original.
+    #[repr(C)]
+    pub struct CodePatch {
+        /// Of the first replaced byte.
+        pub address: u32,
+        /// The bytes at `address` in the executable.
+        pub original: [u8; Self::LENGTH],
+        /// The bytes that replace them.
+        pub jump: [u8; Self::LENGTH],
+    }
+
+    impl CodePatch {
+        /// The length of a jump.
+        pub const LENGTH: usize = 5;
+
+        /// Returns the bytes of the patch in memory.
+        pub fn to_bytes(&self) -> Vec<u8> {
+            let mut bytes = [&self.address.to_le_bytes()[..], &self.original, &self.jump].concat();
+            bytes.resize(size_of::<Self>(), 0);
+            bytes
+        }
+    }
 
     /// Returns the offset of the first stub, which follows the linked addresses of `section_count` sections.
     pub fn locate_first_stub(section_count: usize) -> usize {

@@ -1,6 +1,6 @@
 //! Predicts the task that a socket's reader will wake for a packet.
 //!
-//! A flow is the packets of similar size that one task sends to one host. The task that a flow's last packet woke is
+//! A flow is the packets of similar size that one task sends to one port. The task that a flow's last packet woke is
 //! predicted to be woken by the next one too.
 
 use crate::prefetch_lines;
@@ -16,8 +16,9 @@ pub struct FlowKey(pub u32);
 
 impl FlowKey {
     #[inline(always)]
-    pub(crate) fn new(origin: u32, destination_host: u32, payload_length: u16) -> Self {
-        let key = u64::from(origin) << 24 ^ u64::from(destination_host << 5 | (u32::from(payload_length) | 1).ilog2());
+    pub(crate) fn new(origin: u32, (host, port): (u32, u16), payload_length: u16) -> Self {
+        let key = u64::from(origin ^ u32::from(port) << 16) << 24
+            ^ u64::from(host << 5 | (u32::from(payload_length) | 1).ilog2());
         // The tag is never that of an empty entry.
         Self((key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32 | 1 << 24)
     }

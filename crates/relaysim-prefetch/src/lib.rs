@@ -2,6 +2,9 @@
 //!
 //! Everything here is a hint: a wrong guess costs time, and never changes a run. The allocator is a [`ScannedHeap`].
 
+mod access_history;
+mod access_record;
+mod access_training;
 mod block_log;
 mod cache;
 mod flow_table;
@@ -12,6 +15,8 @@ mod scanned_heap;
 mod task_prefetcher;
 mod working_set;
 
+pub use access_history::{AccessHistory, AccessLogger};
+pub use access_record::Access;
 pub use block_log::{BlockKind, BlockLogs, LineIndex, record_allocation, record_deallocation, record_receive_buffer};
 pub use cache::{CACHE_LINE_SIZE, load_word, prefetch_line, prefetch_line_for_write, prefetch_lines};
 pub use flow_table::FlowKey;

@@ -5,6 +5,7 @@
 //!
 //! Invariant: nothing here affects a result, or allocates on the run heap.
 
+use crate::access_history::{AccessHistory, get_task_key};
 use crate::flow_table::{FlowKey, FlowTable};
 use crate::working_set::{BlockStart, HeapScanner, WorkingSet, prefetch_future};
 use crate::{BlockLogs, prefetch_lines};
@@ -101,6 +102,8 @@ pub enum ScanScope {
 pub struct TaskPrefetcher {
     /// What each task has allocated.
     pub block_logs: BlockLogs,
+    /// What each task and flow has accessed.
+    pub history: AccessHistory,
     scanner: Option<HeapScanner>,
     /// The number of polls in units of `POLLS_PER_EPOCH`, followed by the bits of `SlotHint::FLAG_MASK`.
     epoch: u16,
@@ -139,11 +142,19 @@ impl TaskPrefetcher {
         self.epoch =
             ((self.poll_count / POLLS_PER_EPOCH) as u16).wrapping_mul(SlotHint::EPOCH_UNIT) | SlotHint::FLAG_MASK;
         self.received_flow = None;
+        self.history.start_instant(poll_count);
     }
 
-    /// Records that another task is polled.
+    /// Starts the next phase of `history`. It allocates, so the caller must redirect allocation.
+    pub fn advance_history_phase(&mut self, slot_count: usize) {
+        let logger = self.scanner.and_then(|scanner| scanner.access_logger);
+        self.history.advance_access_history(logger, slot_count, self.heap_start);
+    }
+
+    /// Records that the task at `slot_index` is polled.
     #[inline(always)]
-    pub fn start_poll(&mut self) {
+    pub fn start_poll(&mut self, slot_index: usize) {
+        self.history.start_segment(get_task_key(slot_index));
         self.received_flow = None;
     }
 
@@ -166,6 +177,7 @@ impl TaskPrefetcher {
         {
             self.prefetch_task(slots, slot_index as usize, false);
         }
+        self.history.start_segment(flow.0);
         self.received_flow = Some(flow);
         self.prediction_credit -= 1;
     }
@@ -191,10 +203,11 @@ impl TaskPrefetcher {
         }
     }
 
-    /// The flow of a packet that the task at `slot_index` sends now. A forwarded packet continues the received flow.
+    /// The flow of a packet that the task at `slot_index` sends to a host and port. A forwarded packet continues the
+    /// received flow.
     #[inline(always)]
-    pub fn get_flow_key(&self, slot_index: u32, destination_host: u32, payload_length: u16) -> FlowKey {
-        FlowKey::new(self.received_flow.map_or(slot_index, |flow| flow.0), destination_host, payload_length)
+    pub fn get_flow_key(&self, slot_index: u32, destination: (u32, u16), payload_length: u16) -> FlowKey {
+        FlowKey::new(self.received_flow.map_or(slot_index, |flow| flow.0), destination, payload_length)
     }
 
     /// Adds the two cache lines at `address` to the working set of `slot`.
@@ -222,6 +235,9 @@ impl TaskPrefetcher {
         let Some(future) = slots[slot_index].get_future_addresses() else { return };
         prefetch_future(future);
         self.block_logs.prefetch_log(slot_index);
+        if !is_aborted {
+            self.history.prefetch_accesses(get_task_key(slot_index));
+        }
         let (hint, working_set) = slots[slot_index].get_hints_mut();
         hint.0 = (hint.0 | !SlotHint::FLAG_MASK) & self.epoch;
         working_set.successor_block.prefetch(self.heap_start);
@@ -233,6 +249,7 @@ impl TaskPrefetcher {
         working_set.prefetch(self.heap_start);
         let successor_index = working_set.successor_index;
         prefetch_slot(slots, successor_index as usize);
+        self.history.prefetch_task_record(successor_index as usize);
     }
 
     /// Starts a batch of arriving packets. Returns whether [`Self::predict_woken_tasks`] is possible and saves time.
@@ -256,6 +273,7 @@ impl TaskPrefetcher {
             let (slot_index, is_known) = self.flows.predict_slot(flow);
             self.predictions.slot_indices[slot_count % PREDICTION_BATCH_LENGTH] = slot_index;
             prefetch_slot(slots, slot_index as usize);
+            self.history.prefetch_task_record(slot_index as usize);
             slot_count += usize::from(is_known);
         }
         (self.predictions.pending, self.predictions.has_deferred_future) = (0..slot_count, false);

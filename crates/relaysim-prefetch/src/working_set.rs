@@ -1,6 +1,6 @@
 //! The cache lines that polling a task will probably touch: its future, and what a scan of the heap found around it.
 
-use crate::{CACHE_LINE_SIZE, prefetch_lines};
+use crate::{AccessLogger, CACHE_LINE_SIZE, prefetch_lines};
 use std::ops::Range;
 
 const PAIR_COUNT: usize = 14;
@@ -31,6 +31,8 @@ pub struct HeapScanner {
     pub find_working_sets: ScanFunction,
     /// Prefetches the large objects of the next polls.
     pub prefetch_objects: fn(&[Range<usize>; 3]),
+    /// `None` if the executable has no instructions that log.
+    pub access_logger: Option<AccessLogger>,
 }
 
 type ScanFunction = fn(roots: &[Range<usize>], visitor: LineVisitor<'_>, report_progress: fn());

@@ -137,3 +137,44 @@ fn profile_guided_campaign_keeps_verdicts_and_resumes() {
     check_campaign(&["--pgo"], true).assert_contains("test sleeps has no profile");
     assert_eq!(fs::read_dir(project.root.join(".relaysim/builds")).unwrap().count(), 2);
 }
+
+/// A quick build has the same tables, so this test needs no profile-guided build of the simulator.
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn logged_accesses_change_neither_hashes_nor_failures() {
+    use relaysim_format::{RunRequest, RunSpec, protocol::Frame};
+    let project = Project::new_optimized("access_history");
+    project.write_file("src/lib.rs", "use std::sync::atomic::*; pub static SUM: AtomicU64 = AtomicU64::new(0);");
+    project.write_file("tests/sessions.rs", include_str!("sources/access_history_test.rs"));
+    let seeds = "--seeds=0..5";
+    let expected = project.run_campaign(&[seeds]).assert_exit_code(1);
+    assert_eq!(
+        get_field_values(&expected, "status"),
+        ["passed", "passed", "failed", "failed", "failed"],
+        "{}",
+        expected.stdout
+    );
+    let build_path = project.root.join("build");
+    let build_id = &get_field_values(&expected, "build_id")[0];
+    fs::copy(project.root.join(".relaysim/builds").join(build_id.as_str().unwrap()), &build_path).unwrap();
+
+    let training_path = relaysim_build::write_site_training_build(&build_path).unwrap().unwrap();
+    let request = RunRequest::new(RunSpec { test: "reads_entries".into(), ..RunSpec::default() });
+    let mut site_indices = BTreeSet::new();
+    let execution =
+        relaysim_runner::Executable::new(training_path).execute_streaming(&request, &Default::default(), |frame| {
+            if let Frame::Profile(bytes) = frame {
+                site_indices.extend(bytes.as_chunks().0.iter().copied().map(u32::from_le_bytes));
+            }
+        });
+    assert!((1..10).contains(&site_indices.len()), "{site_indices:?} {:?}", execution.map(|run| run.summary.result));
+
+    let logging_path = relaysim_build::write_logging_build(&build_path, &site_indices).unwrap();
+    let output = project.run_campaign(&[seeds, "--executable", logging_path.to_str().unwrap()]).assert_exit_code(1);
+    let list_results = |output: &CommandOutput| {
+        let verdicts = output.parse_verdicts().into_iter().filter(|verdict| verdict["seed"] != 1);
+        Vec::from_iter(verdicts.map(|verdict| ["status", "trace_hash", "location"].map(|field| verdict[field].clone())))
+    };
+    assert_eq!(list_results(&output), list_results(&expected));
+    output.assert_contains("a stub has logged");
+}

@@ -1,5 +1,7 @@
 //! Profile-guided builds: an instrumented build, cached training profiles, and a build that uses them.
 
+pub(crate) mod access_sites;
+mod access_stubs;
 pub(crate) mod indexed_profile;
 pub(crate) mod raw_profile;
 #[cfg(test)]
@@ -47,12 +49,21 @@ const OPTIMIZATION_RUSTFLAGS: [&str; 10] = [
 
 /// The function of the core that a run calls if its faults can have automatic triggers.
 const GUARD_REQUEST_FUNCTION: &str = "request_edge_guards";
+/// The function of the prefetcher that a run first calls after 65,536 polls.
+const ACCESS_HISTORY_FUNCTION: &str = "advance_access_history";
 
 /// Whether the run that wrote `raw_profile` can have automatic triggers. It is true if the profile is empty or invalid.
 pub fn needs_edge_guards(raw_profile: &[u8]) -> bool {
     let mut profile = Profile::default();
     raw_profile::add_raw_profile(&mut profile, raw_profile, None).is_err()
         || profile.has_executed_function(GUARD_REQUEST_FUNCTION)
+}
+
+/// Whether the run that wrote `raw_profile` was long enough to start its access history.
+pub fn uses_access_history(raw_profile: &[u8]) -> bool {
+    let mut profile = Profile::default();
+    raw_profile::add_raw_profile(&mut profile, raw_profile, None).is_ok()
+        && profile.has_executed_function(ACCESS_HISTORY_FUNCTION)
 }
 
 /// A build whose runs emit a raw LLVM profile. Holds the build directory's lock.

@@ -9,7 +9,7 @@ mod loops;
 mod names;
 mod relocation;
 mod slices;
-mod stubs;
+pub(crate) mod stubs;
 
 pub(crate) use classes::CrateRoles;
 

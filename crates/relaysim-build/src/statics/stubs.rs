@@ -211,7 +211,7 @@ fn find_register_form(code: Code) -> Option<Code> {
 }
 
 /// Returns a jump at `address` to `target_address`, padded to `length` bytes so that a decoder finds the next instruction.
-pub(super) fn encode_jump(address: u64, target_address: u64, length: usize) -> Vec<u8> {
+pub(crate) fn encode_jump(address: u64, target_address: u64, length: usize) -> Vec<u8> {
     const NOP_OPCODE: u8 = 0x90;
     let distance = target_address.wrapping_sub(address + JUMP_LENGTH as u64) as u32;
     let mut bytes = [&[0xe9][..], &distance.to_le_bytes()].concat();
@@ -220,7 +220,7 @@ pub(super) fn encode_jump(address: u64, target_address: u64, length: usize) -> V
 }
 
 /// Extends `code` to [`STUB_SIZE`] bytes. Returns `None` if it is too long.
-pub(super) fn add_trailer(mut code: Vec<u8>, next_address: u64, section_index: u32) -> Option<Vec<u8>> {
+pub(crate) fn add_trailer(mut code: Vec<u8>, next_address: u64, section_index: u32) -> Option<Vec<u8>> {
     (code.len() <= STUB_TRAILER_OFFSET).then_some(())?;
     code.resize(STUB_TRAILER_OFFSET, BREAKPOINT_OPCODE);
     code.extend([next_address as u32, section_index].into_iter().flat_map(u32::to_le_bytes));
@@ -228,7 +228,7 @@ pub(super) fn add_trailer(mut code: Vec<u8>, next_address: u64, section_index: u
     Some(code)
 }
 
-pub(super) fn encode_instructions(
+pub(crate) fn encode_instructions(
     instructions: impl IntoIterator<Item = Result<Instruction, IcedError>>,
     mut address: u64,
 ) -> Option<Vec<u8>> {

@@ -60,6 +60,7 @@ impl Executor {
     pub(crate) fn prefetch_slot(&self, slot_index: u32) {
         relaysim_prefetch::prefetch_slot(&self.slots, slot_index as usize);
         self.prefetcher.block_logs.prefetch_log(slot_index as usize);
+        self.prefetcher.history.prefetch_task_record(slot_index as usize);
     }
 
     #[inline(always)]
@@ -89,10 +90,11 @@ impl Executor {
         }
     }
 
-    /// The flow of a datagram that the current task sends.
+    /// Records that the current task sends a datagram to `port` of `host`, and returns its flow.
     #[inline(always)]
-    pub(crate) fn get_flow_key(&self, destination: HostId, payload_length: u16) -> FlowKey {
-        self.prefetcher.get_flow_key(self.get_current_slot_index(), destination.0, payload_length)
+    pub(crate) fn record_sent_flow(&mut self, host: HostId, port: u16, payload_length: u16) -> FlowKey {
+        self.prefetcher.history.record_send();
+        self.prefetcher.get_flow_key(self.get_current_slot_index(), (host.0, port), payload_length)
     }
 
     #[inline(always)]
@@ -116,6 +118,9 @@ impl Executor {
     /// Called once per tick, before its polls.
     #[inline]
     pub(crate) fn update_working_sets(&mut self, now_ns: u64) {
+        if self.prefetcher.history.is_phase_over() {
+            self.hooks.call_on_side_heap(|| self.prefetcher.advance_history_phase(self.slots.len()));
+        }
         if let Some(scope) = self.prefetcher.plan_scan(self.slots.len(), now_ns) {
             let report_progress = || _ = PROGRESS.fetch_add(1, Ordering::Relaxed);
             self.hooks.call_on_side_heap(|| self.prefetcher.scan_heap(&mut self.slots, scope, report_progress));

@@ -156,6 +156,7 @@ impl Executor {
     #[inline(always)]
     pub(super) fn enqueue_task(&mut self, task: TaskKey) {
         let entry = Runnable::new(task, PendingWake::Poll, self.cause_index as u32);
+        self.prefetcher.history.prefetch_task_record(task.index());
         if let Some(process) = self.run_queue.find_short_turn()
             && let Some(slot) = self.get_live_slot(task)
             && slot.owner.index() == process
@@ -169,7 +170,8 @@ impl Executor {
                 self.prefetch_thread(task);
             }
         } else {
-            self.prefetch_slot(task.index() as u32);
+            prefetch_slot(&self.slots, task.index());
+            self.prefetcher.block_logs.prefetch_log(task.index());
             self.prefetch_suspension_entry(task);
             RunQueue::push(self, entry);
         }
@@ -318,7 +320,7 @@ impl Executor {
             return Err(Interruption::Livelock);
         }
         POLLED_SLOT_INDEX.store(task.index() as u32, Ordering::Relaxed);
-        self.prefetcher.start_poll();
+        self.prefetcher.start_poll(task.index());
         self.budget = POLL_BUDGET;
         timeline.counters.poll_count += 1;
         let (id, cause_index) = (TaskId::new(host.0, slot.number), entry.get_cause_index(timeline));

@@ -32,7 +32,7 @@ impl UdpSocket {
             |world| {
                 let is_sent = world.network.send_on_direct_route(
                     &mut world.timeline,
-                    &world.executor,
+                    &mut world.executor,
                     self.id,
                     ip,
                     port,

@@ -36,6 +36,7 @@ const SCANNER: HeapScanner = HeapScanner {
         }
     },
     prefetch_objects: |_| _ = OBJECT_PREFETCH_COUNT.fetch_add(1, Relaxed),
+    access_logger: None,
 };
 
 /// Wakes the task of the session that each datagram names, which is the pattern that the prefetcher predicts.

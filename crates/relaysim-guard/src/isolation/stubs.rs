@@ -3,6 +3,7 @@
 //! A stub looks up its section in the current table. If the entry is 0 it raises `SIGILL`, which unlike a call leaves no
 //! trace on the stack: a log statement can cause the first use of a section, and must not change the run.
 
+use crate::memory::access_log::without_access_log;
 use relaysim_format::stub_layout::{SLOT_COUNT, STUB_SIZE, STUB_TRAILER_OFFSET};
 
 const SECTION_SIZE: usize = 1 << 20;
@@ -93,7 +94,7 @@ pub(crate) fn preserve_stub_slots<T>(handle_signal: impl FnOnce() -> T) -> T {
     // SAFETY: one thread executes, and only stubs use the slots.
     unsafe {
         let slots = &raw mut RELAYSIM_STUB_STATE.slots;
-        let (values, output) = (slots.read_volatile(), handle_signal());
+        let (values, output) = (slots.read_volatile(), without_access_log(handle_signal));
         slots.write_volatile(values);
         output
     }

@@ -1,5 +1,6 @@
 //! Memory at addresses that are equal in every run.
 
+pub mod access_log;
 pub mod address_space;
 mod block_templates;
 #[cfg(target_arch = "x86_64")]

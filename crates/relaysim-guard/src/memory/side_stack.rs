@@ -2,6 +2,7 @@
 //!
 //! Code under test that reads uninitialized stack memory sees what earlier calls left there, and must still replay.
 
+use super::access_log::without_access_log;
 use super::address_space::{READ_WRITE, SIDE_STACK, is_on_signal_stack, map_range};
 use crate::sys::signal_flag::SignalFlag;
 use std::io;
@@ -26,7 +27,7 @@ pub fn with_side_stack<T>(body: impl FnOnce() -> T) -> T {
         }
     }
     let (mut body, mut output) = (Some(body), None);
-    let mut call_body: &mut dyn FnMut() = &mut || output = body.take().map(|body| body());
+    let mut call_body: &mut dyn FnMut() = &mut || output = body.take().map(without_access_log);
     if !is_on_signal_stack() && IS_AVAILABLE.replace(false) {
         let _release = Release;
         // SAFETY: `IS_AVAILABLE` was set, so the stack is mapped and holds no live frame.

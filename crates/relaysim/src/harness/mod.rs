@@ -180,6 +180,7 @@ fn create_run_options(encoded_spec: &[u8]) -> RunOptions {
             find_first_pointer: guard::find_first_pointer,
             find_working_sets: guard::find_working_sets,
             prefetch_objects: guard::prefetch_objects,
+            access_logger: guard::find_access_logger(report_access_sites),
         }),
     };
     let shards = (!shard_count.is_one()).then_some(ShardOptions {
@@ -189,6 +190,13 @@ fn create_run_options(encoded_spec: &[u8]) -> RunOptions {
         runtime: &shards::ForkingRuntime,
     });
     RunOptions { seed, parameters, schedule, branch, shards, programs: &[], hooks }
+}
+
+/// Ends a run of the build that selects the instructions whose accesses are logged.
+fn report_access_sites(site_indices: &[u32]) {
+    guard::finish_run();
+    output::write_frame(&Frame::Profile(&Vec::from_iter(site_indices.iter().flat_map(|index| index.to_le_bytes()))));
+    exit_with_summary(&RunSummary::from_usage_error("this build only selects the instructions that log".into()))
 }
 
 fn finish_run(summary: &RunSummary) -> ! {

@@ -122,7 +122,7 @@ impl Network {
     fn transmit_segments(
         &mut self,
         timeline: &mut Timeline,
-        executor: &Executor,
+        executor: &mut Executor,
         socket: SocketId,
         route: Route,
         ip_fields: (PacketMode, u8),
@@ -141,7 +141,7 @@ impl Network {
     fn transmit_datagram(
         &mut self,
         timeline: &mut Timeline,
-        executor: &Executor,
+        executor: &mut Executor,
         socket: SocketId,
         route: Route,
         (mode, traffic_class): (PacketMode, u8),
@@ -151,7 +151,7 @@ impl Network {
         let addressing = self.hosts.address_packet(route.source_host, mode);
         let header =
             self.record_hashed_send(timeline, Protocol::Udp, route, addressing, [packet.payload(), &[]], payload_hash);
-        let flow = executor.get_flow_key(route.destination_host, header.length);
+        let flow = executor.record_sent_flow(route.destination_host, route.destination.port, header.length);
         let packet = packet.with_header(PacketHeader { flow, traffic_class, ..header });
         if route.destination_host == HostId::NONE && self.addresses.is_group(route.destination.address) {
             cold_path();
@@ -199,7 +199,7 @@ impl Network {
     pub(crate) fn send_on_direct_route(
         &mut self,
         timeline: &mut Timeline,
-        executor: &Executor,
+        executor: &mut Executor,
         socket: SocketId,
         ip: Ipv4Addr,
         port: u16,
