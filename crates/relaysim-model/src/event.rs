@@ -51,6 +51,14 @@ macro_rules! define_event_kinds {
         }
 
         impl TraceRecord {
+            /// As [`Self::decode`], for the host alone.
+            #[inline]
+            pub fn decode_host(self) -> Option<HostId> {
+                let mut cursor = BitCursor::new(self);
+                cursor.read_field::<u64>(64)?;
+                cursor.read_field(HOST_WIDTH)
+            }
+
             /// Unpacks the record. Returns `None` if its tag or a field has an unknown value.
             #[inline]
             pub fn decode(self) -> Option<TraceEvent> {

@@ -99,10 +99,8 @@ pub trait Isolation: Sync {
     /// Selects and returns a thread in which code under test has modified a thread-local: `thread`, or else the oldest. The
     /// workspace's variables have priority over those of dependencies. The floating-point mode stays that of the caller.
     fn start_inspection(&self, thread: ThreadSlot) -> ThreadSlot;
-    /// Exempts the current process again, after a nested inspection.
-    fn resume_inspection(&self);
-    /// Announces the fourth next call of [`Self::start_inspection`]. It affects only speed.
-    fn prefetch_inspection(&self, thread: ThreadSlot);
+    /// Returns to `caller_thread`. If that inspection `is_nested` in another, its process is exempt again.
+    fn end_inspection(&self, caller_thread: ThreadSlot, is_nested: bool);
     /// Returns a number above that of every [`ThreadSlot`].
     fn count_thread_slots(&self) -> u32;
     /// Lists a thread of the hosts for each distinct set of modified thread-locals.

@@ -1,11 +1,10 @@
 //! The wait queues behind contended locks and condition variables.
 
-use super::{CallContext, Executor};
+use super::{CallContext, Executor, RecentObject};
 use crate::task_key::TaskKey;
 use relaysim_model::{Failure, FailureKind, TaskDescription};
 use rustc_hash::FxHashMap;
 use std::cell::Cell;
-use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 /// The address of a futex, and the sequence number of a wait.
@@ -97,19 +96,28 @@ impl Executor {
         let is_thread = context == CallContext::Blocking;
         let is_expected_to_end = !has_timeout && (is_mutex || !is_thread);
         let lock_address = (is_lock && !has_timeout).then_some(lock_address);
+        let latest_index = &mut self.get_current_process().statics.latest_futex_waiter_index;
+        let previous_index = std::mem::replace(latest_index, task.index() as u32);
+        self.blocking.suspensions.link_futex_waiter(previous_index, task);
         let futexes = &mut self.blocking.futexes;
         futexes.wait_count += 1;
         let waiter = Waiter { task, sequence_number: futexes.wait_count, is_expected_to_end, lock_address, is_thread };
-        match futexes.queues.entry(address) {
-            Entry::Occupied(mut queue) => queue.get_mut().later.push_back(waiter),
-            Entry::Vacant(entry) => _ = entry.insert(WaitQueue { first: waiter, later: VecDeque::new() }),
-        }
+        let queue = futexes.queues.entry(address).and_modify(|queue| queue.later.push_back(waiter));
+        let queue = queue.or_insert(WaitQueue { first: waiter, later: VecDeque::new() });
+        // The key precedes the queue.
+        let entry_address = std::ptr::from_mut(queue).addr() - size_of_val(&address);
+        self.blocking.suspensions.record_use(RecentObject::WaitTarget, entry_address);
         (address, futexes.wait_count)
     }
 
     /// Wakes the `max_count` oldest waiters of the futex at `address`. Returns their number.
     pub(crate) fn wake_futex_waiters(&mut self, address: usize, max_count: usize) -> usize {
-        let wake_waiter = |_| self.blocking.futexes.pop_waiter(address).map(|task| self.wake_task(task));
+        let wake_waiter = |_| {
+            let task = self.blocking.futexes.pop_waiter(address)?;
+            self.wake_task(task);
+            self.prefetch_next_waiter(task);
+            Some(())
+        };
         (0..max_count).map_while(wake_waiter).count()
     }
 

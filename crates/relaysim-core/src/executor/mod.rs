@@ -41,7 +41,7 @@ pub(crate) use futex::WaiterKey;
 pub use group::{GroupOptions, PoolCallback, TaskGroup};
 pub(crate) use incarnation::{Incarnation, IncarnationId};
 pub(crate) use preemption::Spin;
-pub(crate) use preemption_points::{CLOCK_SITE_INDEX, ITERATION_INDEX};
+pub(crate) use preemption_points::{CLOCK_SITE_INDEX, HeldLocks, ITERATION_INDEX};
 #[cfg(test)]
 pub(crate) use run_queue::REVERSES_TURNS;
 pub(crate) use scheduler::{Interruption, POLL_BUDGET, POLLED_SLOT_INDEX, StartedPoll};
@@ -69,6 +69,7 @@ use rustc_hash::FxHashMap;
 use scheduler::Runnable;
 use sites::SiteTable;
 use slab::Slab;
+pub(crate) use statics::Inspection;
 use statics::{ProcessStatics, Statics};
 use std::collections::VecDeque;
 use std::task::RawWakerVTable;

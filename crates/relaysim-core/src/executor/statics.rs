@@ -12,7 +12,6 @@ use relaysim_model::{HostId, Isolation, ProcessSlot, ThreadSlot};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use std::any::Any;
-use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
 use std::rc::Rc;
 
@@ -37,7 +36,7 @@ pub(crate) struct Statics {
     /// The tasks that wait inside `with_host`, and the thread that each occupies.
     waiting_inspectors: FxHashMap<TaskKey, (IncarnationId, ThreadSlot)>,
     /// For each host: the thread on which `with_host` runs after the end of the incarnation with that number.
-    placeholder_threads: BTreeMap<HostId, (u32, ThreadSlot)>,
+    placeholder_threads: FxHashMap<HostId, (u32, ThreadSlot)>,
 }
 
 #[derive(Default)]
@@ -45,6 +44,8 @@ pub(super) struct ProcessStatics {
     /// `None` until the incarnation first runs.
     slot: Option<ProcessSlot>,
     started_thread_count: u64,
+    /// The slot of its task that has last started to wait on a futex. It affects only speed.
+    pub(super) latest_futex_waiter_index: u32,
     workers: SmallVec<[WorkerThread; 2]>,
     /// It holds wakers of the process, whose destructors must not run after its end.
     kernel_state: Option<ManuallyDrop<Rc<dyn Any>>>,
@@ -84,8 +85,8 @@ impl Statics {
 pub(crate) struct Inspection {
     caller_incarnation: IncarnationId,
     caller_thread: ThreadSlot,
-    /// The caller must run the constructors of the selected process.
-    pub(crate) is_new_process: bool,
+    /// The host of the enclosing inspection, or `NONE`.
+    outer_host: HostId,
 }
 
 impl Executor {
@@ -290,6 +291,7 @@ impl Executor {
         }
     }
 
+    #[inline(never)]
     fn find_pinned_thread(&mut self, max_poll_count: u32) -> Option<ThreadSlot> {
         let mut workers = self.get_current_process().statics.workers.iter();
         workers
@@ -302,64 +304,69 @@ impl Executor {
         Rc::clone(state.get_or_insert_with(|| ManuallyDrop::new(create_state())))
     }
 
-    /// Selects the statics of `incarnation` of `host` within the current step or, for `NONE`, those of a placeholder process.
-    #[inline]
-    pub(crate) fn start_inspection(
-        &mut self,
-        host: HostId,
-        incarnation: IncarnationId,
-        incarnation_count: u32,
-    ) -> Inspection {
-        let (caller_incarnation, caller_thread) = (self.current_incarnation, self.statics.thread);
-        let mut is_new_process = false;
-        if incarnation != IncarnationId::NONE {
-            self.current_incarnation = incarnation;
-            if let Some(thread) = self.get_incarnation(incarnation).idle_worker {
-                self.select_process();
-                self.statics.thread = thread;
-            } else {
-                self.select_worker_thread();
-            }
-            if self.statics.has_pinned_thread {
-                self.statics.thread = self.find_pinned_thread(u32::MAX).unwrap_or(self.statics.thread);
-            }
-        } else if let Some(isolation) = self.hooks.isolation {
-            is_new_process = self.select_placeholder_thread(isolation, host, incarnation_count);
+    /// Selects the statics of `incarnation` of `host` within the current step.
+    #[inline(always)]
+    pub(crate) fn start_inspection(&mut self, host: HostId, incarnation: IncarnationId) -> Inspection {
+        let inspection = self.save_inspector(host);
+        self.current_incarnation = incarnation;
+        let mut thread = if let Some(thread) = self.get_incarnation(incarnation).idle_worker {
+            self.select_process();
+            thread
+        } else {
+            self.select_worker_thread();
+            self.statics.thread
+        };
+        if self.statics.has_pinned_thread {
+            thread = self.find_pinned_thread(u32::MAX).unwrap_or(thread);
         }
-        if let Some(isolation) = self.hooks.isolation {
-            self.statics.thread = isolation.start_inspection(self.statics.thread);
-        }
-        self.statics.resident = None;
+        self.select_inspected_thread(thread);
+        inspection
+    }
+
+    /// Selects the statics of a placeholder for the process of `host`, which has ended. One serves a whole downtime, because
+    /// its statics can own memory. Also returns whether it is new, so that the caller must run its constructors.
+    pub(crate) fn start_placeholder_inspection(&mut self, host: HostId, incarnation_count: u32) -> (Inspection, bool) {
+        let inspection = self.save_inspector(host);
+        let placeholder = self.statics.placeholder_threads.get(&host).copied();
+        let (thread, is_new_process) = match (self.hooks.isolation, placeholder) {
+            (None, _) => (self.statics.thread, false),
+            (_, Some((count, thread))) if count == incarnation_count || self.statics.is_inspected(thread) => {
+                (thread, false)
+            }
+            (Some(isolation), _) => {
+                if let Some((_, thread)) = placeholder {
+                    self.select_thread(thread);
+                    isolation.end_process();
+                }
+                let thread = isolation.start_thread(isolation.create_process(0), 0);
+                self.statics.placeholder_threads.insert(host, (incarnation_count, thread));
+                (thread, true)
+            }
+        };
+        self.select_inspected_thread(thread);
+        (inspection, is_new_process)
+    }
+
+    #[inline(always)]
+    fn save_inspector(&mut self, inspected_host: HostId) -> Inspection {
+        let outer_host = self.blocking.thread.inspected_host.replace(inspected_host).unwrap_or(HostId::NONE);
+        Inspection { caller_incarnation: self.current_incarnation, caller_thread: self.statics.thread, outer_host }
+    }
+
+    #[inline(always)]
+    fn select_inspected_thread(&mut self, thread: ThreadSlot) {
         self.disable_countdowns();
-        Inspection { caller_incarnation, caller_thread, is_new_process }
+        self.statics.resident = None;
+        self.statics.thread = self.hooks.isolation.map_or(thread, |isolation| isolation.start_inspection(thread));
     }
 
-    /// Returns whether its process is new. One serves a whole downtime, because its statics can own memory.
-    fn select_placeholder_thread(&mut self, isolation: &dyn Isolation, host: HostId, incarnation_count: u32) -> bool {
-        if let Some(&(earlier_count, thread)) = self.statics.placeholder_threads.get(&host) {
-            self.select_thread(thread);
-            if earlier_count == incarnation_count || self.statics.is_inspected(thread) {
-                return false;
-            }
-            isolation.end_process();
-        }
-        self.statics.thread = isolation.start_thread(isolation.create_process(0), 0);
-        self.statics.placeholder_threads.insert(host, (incarnation_count, self.statics.thread));
-        true
-    }
-
-    /// Prefetches what an inspection of `incarnation` reads. It affects only speed.
-    #[inline]
-    pub(crate) fn announce_inspection(&self, incarnation: IncarnationId) {
-        if let Some((isolation, thread)) = self.hooks.isolation.zip(self.get_incarnation(incarnation).idle_worker) {
-            isolation.prefetch_inspection(thread);
-        }
-    }
-
-    #[inline]
-    pub(crate) fn end_inspection(&mut self, inspection: Inspection) {
-        self.current_incarnation = inspection.caller_incarnation;
+    #[inline(always)]
+    pub(crate) fn end_inspection(&mut self, Inspection { caller_incarnation, caller_thread, outer_host }: Inspection) {
+        let is_nested = outer_host != HostId::NONE;
+        self.blocking.thread.inspected_host = is_nested.then_some(outer_host);
+        self.current_incarnation = caller_incarnation;
         self.select_process();
-        self.select_thread(inspection.caller_thread);
+        (self.statics.thread, self.statics.resident) = (caller_thread, None);
+        self.hooks.isolation.inspect(|isolation| isolation.end_inspection(caller_thread, is_nested));
     }
 }

@@ -24,13 +24,14 @@ pub(crate) struct InterruptibleCall {
     pub(crate) is_restartable: bool,
 }
 
-/// What a thread has used in its latest system call on a socket, and will probably use again when it resumes.
+/// What a thread has used in its latest system calls, and will probably use again when it resumes.
 #[derive(Clone, Copy)]
 pub(crate) enum RecentObject {
     DescriptorNumber,
     Description,
     Socket,
-    ReceiveBuffer,
+    /// The buffer of a read, or the queue of a futex.
+    WaitTarget,
 }
 
 /// The prefetched cache lines of each [`RecentObject`].
@@ -62,7 +63,7 @@ struct Suspension {
     frame_line: LineIndex,
     /// The base of the stack, where the switch stores the link to the caller's.
     link_line: LineIndex,
-    /// The slot of a thread that this one may wake at once, or else its own.
+    /// The slot of the next reader of its socket, or of the next thread of its process that waited on a futex, or its own.
     successor_index: u32,
     recent_lines: [LineIndex; RECENT_LINE_COUNTS.len()],
     call: Option<InterruptibleCall>,
@@ -115,6 +116,14 @@ impl Suspensions {
         self.entries.get(successor.index()).inspect(|&entry| prefetch_lines(entry, 1));
         if successor.index() < self.entries.len() {
             self.get_entry(task).successor_index = successor.index() as u32;
+        }
+    }
+
+    /// Records that `task` waits on a futex after the thread in the slot `previous_index`. It affects only speed.
+    #[inline]
+    pub(super) fn link_futex_waiter(&mut self, previous_index: u32, task: TaskKey) {
+        if (previous_index as usize).max(task.index()) < self.entries.len() {
+            self.entries[previous_index as usize].successor_index = task.index() as u32;
         }
     }
 
@@ -233,6 +242,21 @@ impl Executor {
         if let Some(entry) = self.blocking.suspensions.find_prefetched_suspension(task) {
             self.prefetch_suspension(task, entry);
         }
+    }
+
+    /// Prefetches the thread that has started to wait on a futex after `task`, which is woken now.
+    ///
+    /// A channel, a lock or a condition variable wakes its oldest waiter, whose poll follows too soon for a prefetch.
+    #[inline]
+    pub(super) fn prefetch_next_waiter(&mut self, task: TaskKey) -> Option<()> {
+        let suspensions = &self.blocking.suspensions;
+        let index = suspensions.find_prefetched_entry(task)?.successor_index;
+        let entry =
+            suspensions.entries.get(index as usize).filter(|entry| ![TaskKey::NONE, task].contains(&entry.task))?;
+        self.prefetch_suspension(entry.task, entry);
+        prefetch_lines(suspensions.entries.as_ptr().wrapping_add(entry.successor_index as usize), 1);
+        self.prefetch_task(index);
+        Some(())
     }
 
     #[inline(never)]

@@ -2,62 +2,97 @@
 //!
 //! It affects only speed.
 
-use super::Hosts;
-use crate::executor::Executor;
+use super::{Host, Hosts};
+use crate::executor::IncarnationId;
 use relaysim_model::HostId;
-use relaysim_prefetch::prefetch_lines;
+use std::mem::replace;
 
-/// The state of fewer hosts stays in the cache.
-const MIN_PREFETCHED_HOST_COUNT: usize = 128;
+/// The longest name that a [`NameKey`] identifies.
+const MAX_KEYED_LENGTH: usize = 16;
+
+/// The length of a name, and its first and last bytes. Comparing two takes no call and no further cache line.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct NameKey {
+    length: usize,
+    words: [u64; 2],
+}
+
+impl NameKey {
+    #[inline(always)]
+    fn new(name: &str) -> Self {
+        let bytes = name.as_bytes();
+        let words = if let (Some(&first), Some(&last)) = (bytes.first_chunk(), bytes.last_chunk()) {
+            [first, last].map(u64::from_ne_bytes)
+        } else if let (Some(&first), Some(&last)) = (bytes.first_chunk(), bytes.last_chunk()) {
+            [first, last].map(|bytes| u32::from_ne_bytes(bytes).into())
+        } else {
+            [bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)), 0]
+        };
+        Self { length: bytes.len(), words }
+    }
+}
+
+/// What the inspection after that of one host has selected.
+#[derive(Clone, Copy)]
+#[repr(align(32))]
+struct Successor {
+    name: NameKey,
+    host: HostId,
+    /// It can have ended since.
+    incarnation: IncarnationId,
+}
 
 #[derive(Default)]
 pub(super) struct InspectionOrder {
-    /// By host: the other one that was inspected next, or `HostId::NONE`.
-    successors: Vec<HostId>,
+    /// By host. It is empty until the first inspection.
+    successors: Vec<Successor>,
     latest_index: usize,
 }
 
-impl InspectionOrder {
-    pub(super) fn add_host(&mut self) {
-        self.successors.push(HostId::NONE);
-    }
-
-    #[inline(always)]
-    fn find_successor(&self, index: usize) -> Option<usize> {
-        self.successors.get(index).filter(|&&host| host != HostId::NONE).map(|host| host.0 as usize)
-    }
-}
-
 impl Hosts {
-    /// Returns the host `name`, if it has followed the latest inspected one before.
-    #[inline]
-    pub(crate) fn predict_inspected_host(&self, name: &str) -> Option<HostId> {
-        let index = self.inspection_order.find_successor(self.inspection_order.latest_index)?;
-        (self.hosts[index].name == name).then_some(HostId(index as u32))
+    /// Returns the host `name` and the incarnation that it had, if it has followed the latest inspected one before.
+    #[inline(always)]
+    pub(crate) fn predict_inspection(&self, name: &str) -> Option<(HostId, IncarnationId)> {
+        let successor = self.inspection_order.successors.get(self.inspection_order.latest_index)?;
+        let is_equal = successor.name == NameKey::new(name)
+            && (name.len() <= MAX_KEYED_LENGTH || self.get_host(successor.host).name == name);
+        is_equal.then_some((successor.host, successor.incarnation))
     }
 
-    /// Records that `host` is inspected now, and prefetches its successors.
-    #[inline]
-    pub(crate) fn record_inspection(&mut self, executor: &Executor, host: HostId) {
+    /// As [`Self::record_inspection`], and makes `host` with its incarnation the successor of the previous one.
+    pub(crate) fn update_inspection_order(&mut self, host: HostId) {
         let (order, index) = (&mut self.inspection_order, host.0 as usize);
-        let previous_index = std::mem::replace(&mut order.latest_index, index);
-        if previous_index != index {
-            order.successors[previous_index] = host;
-            self.prefetch_successors(executor, index);
+        let (previous_index, Host { name, incarnation, .. }) =
+            (replace(&mut order.latest_index, index), &self.hosts[index]);
+        let create_successor = || Successor { name: NameKey::new(name), host, incarnation: *incarnation };
+        order.successors.resize_with(self.hosts.len(), create_successor);
+        match &mut order.successors[previous_index] {
+            successor if successor.host == host => successor.incarnation = *incarnation,
+            successor if previous_index != index => *successor = create_successor(),
+            _ => {}
         }
     }
 
-    /// Each stage reads what the previous call has prefetched for that host.
-    #[inline]
-    fn prefetch_successors(&self, executor: &Executor, index: usize) -> Option<()> {
-        let find_successor = |index| self.inspection_order.find_successor(index);
-        let next_index = find_successor(index).filter(|_| self.hosts.len() >= MIN_PREFETCHED_HOST_COUNT)?;
-        let index = find_successor(find_successor(find_successor(next_index)?)?)?;
-        executor.announce_inspection(self.hosts[index].incarnation);
-        let index = find_successor(index)?;
-        prefetch_lines(self.hosts[index].name.as_ptr(), 1);
-        prefetch_lines(executor.incarnations.as_ptr().wrapping_add(self.hosts[index].incarnation.index()), 1);
-        prefetch_lines(&self.hosts[find_successor(find_successor(index)?)?], 1);
-        Some(())
+    /// Makes `host`, which has been predicted, the latest inspected one.
+    #[inline(always)]
+    pub(crate) fn record_inspection(&mut self, host: HostId) {
+        self.inspection_order.latest_index = host.0 as usize;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn key_of_a_short_name_depends_on_each_byte_and_the_length() {
+        for length in 1..=MAX_KEYED_LENGTH {
+            let name = "a".repeat(length);
+            assert!(NameKey::new(&name) != NameKey::new(&name[1..]), "length {length}");
+            for index in 0..length {
+                let other_name = format!("{}b{}", &name[..index], &name[index + 1..]);
+                assert!(NameKey::new(&name) != NameKey::new(&other_name), "{other_name}");
+            }
+        }
     }
 }

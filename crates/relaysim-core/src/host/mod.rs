@@ -128,7 +128,6 @@ impl Hosts {
     pub(crate) fn add_host(&mut self, id: HostId, host: Host) {
         assert_eq!(id.0 as usize, self.hosts.len(), "each interface must have a host");
         self.hosts.push(host);
-        self.inspection_order.add_host();
     }
 
     /// Starts the next incarnation of `host_id`, whose main task polls `main`.

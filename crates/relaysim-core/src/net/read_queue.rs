@@ -26,7 +26,7 @@ impl QueuedReader {
     /// Announces the `buffer` of a read that may wait. It affects only speed.
     #[inline]
     pub fn announce_buffer(buffer: *const u8) {
-        with_world(|world| world.executor.blocking.suspensions.record_use(RecentObject::ReceiveBuffer, buffer.addr()));
+        with_world(|world| world.executor.blocking.suspensions.record_use(RecentObject::WaitTarget, buffer.addr()));
     }
 
     /// Whether no other reader has waited for longer.

@@ -5,7 +5,6 @@ use super::run_until_idle;
 use crate::sim::{check_host, deliver_value, find_final_memory_excess};
 use crate::world::{CheckPhase, World, with_world};
 use relaysim_model::{Failure, HostId, RunResult};
-use std::ops::Bound;
 
 /// Limits the checks of one instant, because an invariant may wake a task in each of them.
 pub(super) const MAX_CHECK_COUNT: u32 = 8;
@@ -13,31 +12,26 @@ pub(super) const MAX_CHECK_COUNT: u32 = 8;
 /// Call it when every task is idle.
 #[inline(never)]
 pub(super) fn check_hosts_and_monitors() {
-    let mut start = Bound::Unbounded;
-    while let Some(host) = with_world(|world| find_unchecked_host(world, start)) {
+    let find_unchecked_host =
+        |start| with_world(|world| world.checked_hosts.find_unchecked_host(&world.timeline.trace, start));
+    let mut start = HostId(0);
+    while let Some(host) = find_unchecked_host(start) {
         for _ in 0..MAX_CHECK_COUNT {
             check_host(host);
             with_world(|world| {
-                let checked_host = world.checked_hosts.get_mut(&host).expect("the host has invariants");
-                checked_host.checked_chain = world.timeline.trace.get_chain(host);
+                world.checked_hosts.get_host_mut(host).checked_chain = world.timeline.trace.get_chain(host)
             });
             run_until_idle();
-            if with_world(|world| find_unchecked_host(world, Bound::Included(host))) != Some(host) {
+            if find_unchecked_host(host) != Some(host) {
                 break;
             }
         }
-        start = Bound::Excluded(host);
+        start = HostId(host.0 + 1);
     }
     if deliver_values(super::get_current_tick()) {
         run_until_idle();
     }
     with_world(|world| world.position.check_phase = None);
-}
-
-/// Returns the first host from `start` that has invariants, and an event since their latest check.
-fn find_unchecked_host(world: &World, start: Bound<HostId>) -> Option<HostId> {
-    let mut hosts = world.checked_hosts.range((start, Bound::Unbounded));
-    hosts.find(|&(&host, state)| state.checked_chain != world.timeline.trace.get_chain(host)).map(|(&host, _)| host)
 }
 
 /// Delivers the values that are due by `tick`, and returns whether there was one.

@@ -1,6 +1,7 @@
 //! Test state with one value per host.
 
-use super::{allocate_unshared, require_host};
+use super::allocate_unshared;
+use super::inspection::require_inspected_host;
 use crate::executor::IncarnationId;
 use crate::outcome::reject_usage;
 use crate::task_key::TaskKey;
@@ -86,7 +87,7 @@ impl<T: Default> HostState<T> {
     /// So does the invariant of a client.
     #[track_caller]
     pub fn read_value<R>(&self, host_name: &str, read: impl FnOnce(&T) -> R) -> R {
-        let host = require_host(host_name);
+        let host = require_inspected_host(host_name);
         let (is_current, has_value) = with_world(|world| {
             let host = world.hosts.get_host(host);
             let is_last_check = match world.position.check_phase {

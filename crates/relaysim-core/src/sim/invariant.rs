@@ -1,6 +1,7 @@
 //! Conditions over one host or all hosts, checked whenever every task is idle.
 
-use super::{Sim, with_host};
+use super::Sim;
+use super::inspection::with_host_id;
 use crate::duration::to_nanoseconds;
 use crate::executor::IncarnationId;
 use crate::outcome::{describe_panic, fail_run};
@@ -67,7 +68,7 @@ impl Sim {
     /// Calls `check` with the name of each host that matches `hosts`, at the end of each instant in which that host had
     /// an event. An error or a panic fails the run. It works with `--shards`.
     ///
-    /// `check` runs inside [`with_host`], so it has the host's statics and files.
+    /// `check` runs inside [`with_host`](super::with_host), so it has the host's statics and files.
     ///
     /// ```
     /// # use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -91,7 +92,7 @@ impl Sim {
         self.defer_step(move |world| {
             let invariant = Rc::new(HostInvariant { name: name.as_str().into(), location, check: RefCell::new(check) });
             for host in world.network.hosts.match_hosts(&hosts)? {
-                world.checked_hosts.entry(host).or_default().invariants.push(invariant.clone());
+                world.checked_hosts.add_invariant(host, &world.hosts.get_host(host).name, invariant.clone());
             }
             Ok(())
         });
@@ -100,15 +101,16 @@ impl Sim {
 
 /// Checks the invariants of `host`, which must have some.
 pub(crate) fn check_host(host: HostId) {
-    let host_name = with_world(|world| world.hosts.get_host(host).name.clone());
-    let get_invariant = |index| with_world(|world| world.checked_hosts[&host].invariants.get(index).cloned());
+    let host_name = with_world(|world| world.checked_hosts.get_host_mut(host).name.clone());
+    let get_invariant =
+        |index| with_world(|world| world.checked_hosts.get_host_mut(host).invariants.get(index).cloned());
     for invariant in (0..).map_while(get_invariant) {
         let HostInvariant { name, location, check }: &HostInvariant = &invariant;
         with_world(|world| {
             world.enter_check(CheckPhase::HostInvariant(host), host);
             world.executor.enter_code_under_test(&mut world.timeline, IncarnationId::NONE);
         });
-        if let Err(mut failure) = call_check(name, &mut || with_host(&host_name, || check.borrow_mut()(&host_name))) {
+        if let Err(mut failure) = call_check(name, &mut || with_host_id(host, || check.borrow_mut()(&host_name))) {
             failure.notes.push(format!("the invariant was checked for {host_name}"));
             let time_ns = with_world(|world| world.timeline.clock.now_ns());
             failure.check_subject = Some(CheckSubject { host, task: None, time_ns });

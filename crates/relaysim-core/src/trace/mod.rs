@@ -282,6 +282,12 @@ impl Trace {
         self.instant_sums[usize::from(event_count > self.instant_start)].hash_with_chain(chain)
     }
 
+    /// Lists the hosts of the events from `first_index`. Returns `None` if the buffer may have lost one.
+    pub(crate) fn list_event_hosts(&self, first_index: u64) -> Option<impl Iterator<Item = HostId>> {
+        let records = (first_index..self.event_count).map(|index| TraceRecord(self.buffer[get_position(index)]));
+        (self.event_count - first_index <= RING_LENGTH).then(|| records.filter_map(TraceRecord::decode_host))
+    }
+
     fn list_final_records(&self, event_count: u64) -> Vec<TraceRecord> {
         let first_index = if self.event_count <= BUFFER_LENGTH as u64 { 0 } else { self.event_count - RING_LENGTH };
         (first_index..event_count).map(|index| TraceRecord(self.buffer[get_position(index)])).collect()

@@ -59,7 +59,7 @@ pub(crate) struct World {
     pub(crate) markers: Markers,
     pub(crate) invariants: Vec<Invariant>,
     /// Those of this shard.
-    pub(crate) checked_hosts: BTreeMap<relaysim_model::HostId, invariant::CheckedHost>,
+    pub(crate) checked_hosts: invariant::CheckedHosts,
     check_states: check_state::CheckStates,
     pub(crate) monitors: Monitors,
     pub(crate) position: position::InstantPosition,
@@ -94,7 +94,7 @@ impl World {
             has_fired_trigger: false,
             markers: Markers::default(),
             invariants: Vec::new(),
-            checked_hosts: BTreeMap::new(),
+            checked_hosts: Default::default(),
             check_states: check_state::CheckStates::new(seed),
             monitors: Monitors::default(),
             position: Default::default(),

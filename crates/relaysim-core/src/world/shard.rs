@@ -86,7 +86,7 @@ impl World {
         self.timeline.trace.load_counter = Some(Box::new(LoadCounter::new(host_shards.len(), is_probe)));
         self.executor.prefetcher.align_scans();
         self.network.assign_shards(host_shards, shard);
-        self.checked_hosts.retain(|host, _| host_shards[host.0 as usize] == shard);
+        self.checked_hosts.retain_hosts(|host| host_shards[host.0 as usize] == shard);
         self.monitors.enter_shard();
         self.timeline.counters = RunCounters::default();
         self.markers.reach_counts.values_mut().for_each(|count| *count = 0);

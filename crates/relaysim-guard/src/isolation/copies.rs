@@ -93,7 +93,8 @@ impl Copies {
         let sections = Vec::from_iter(sections);
         let large_indices =
             (0..sections.len()).filter(|&index| sections[index].find_block_offset().is_none()).collect();
-        let template = vec![0; block_size.next_multiple_of(block_alignment)];
+        // An odd multiple spreads the copies of one static over the sets of the caches.
+        let template = vec![0; block_size.next_multiple_of(block_alignment) | block_alignment];
         let mut copies = Self {
             sections,
             template,
@@ -138,6 +139,7 @@ impl Copies {
     }
 
     /// Replaces the table of the current process by an empty one, until the next switch.
+    #[cold]
     pub fn select_sample_table(&mut self) {
         self.sample_table.fill(Cell::new(0));
         // SAFETY: the table is never freed, and gets only the entries of the current process.

@@ -22,6 +22,7 @@ mod slices;
 mod stubs;
 mod thread_exit;
 mod thread_local_guard;
+mod thread_pointer;
 mod threads;
 mod use_guard;
 
@@ -30,10 +31,11 @@ pub use foreign_reference::describe_foreign_reference;
 pub(crate) use lazy_guard::record_block;
 pub use libraries::add_library_statics;
 pub(crate) use stubs::preserve_stub_slots;
+pub(crate) use thread_pointer::handle_thread_local_fault;
 pub(crate) use threads::read_thread_id;
 
 use crate::failure::fail_run;
-use crate::memory::heaps::with_side_heap;
+use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
 use crate::{entropy, state};
 use constructors::Constructors;
 use page::{PageState, Restriction};
@@ -45,6 +47,7 @@ use relaysim_format::{
 use std::collections::BTreeMap;
 use std::io::Write;
 use thread_local_guard::ThreadLocalGuard;
+use thread_pointer::timing;
 use threads::Threads;
 
 struct State {
@@ -56,6 +59,8 @@ struct State {
     lazy_guard: lazy_guard::LazyGuard,
     /// The live threads of each process, by their IDs and so from the oldest.
     process_threads: Vec<BTreeMap<u32, ThreadSlot>>,
+    /// By process: the argument and the result of `find_stateful_thread`, until one of its threads has run.
+    inspected_threads: Vec<Option<[ThreadSlot; 2]>>,
     free_processes: Vec<ProcessSlot>,
     has_process_ended: bool,
     /// 0 unless `shard_reads` has mapped its table.
@@ -100,6 +105,7 @@ pub(crate) fn start_isolation(table: &'static StaticTable) {
         thread_local_guard: ThreadLocalGuard::default(),
         lazy_guard: Default::default(),
         process_threads: vec![BTreeMap::new()],
+        inspected_threads: vec![None],
         free_processes: Vec::new(),
         has_process_ended: false,
         shard_count: 0,
@@ -121,7 +127,10 @@ pub(crate) fn handle_fault(address: usize, registers: &mut libc::mcontext_t) -> 
 /// Returns whether `SIGILL` was the first use of a relocatable section by the current process, after which it can resume.
 #[cfg(target_arch = "x86_64")]
 pub(crate) fn handle_stub_trap(registers: &mut libc::mcontext_t) -> bool {
-    let resolve_section = |State { pager, .. }: &mut State, index| {
+    let resolve_section = |State { pager, hot_lines, .. }: &mut State, index| {
+        if pager.use_guard.is_inspecting {
+            hot_lines.add_inspected_section(&pager.copies, index);
+        }
         if !pager.copies.add_sampled_entry(pager.current, index) {
             pager.resolve_section(index);
         }
@@ -244,6 +253,7 @@ impl Isolation for ProcessIsolation {
         let start_thread = |state: &mut State| {
             let thread = state.threads.create_thread(process);
             state.thread_local_guard.reset_thread(thread);
+            state.inspected_threads[process.0 as usize] = None;
             let live_threads = &mut state.process_threads[process.0 as usize];
             // Of several, each has been marked.
             if let Some((_, &sibling)) = live_threads.first_key_value() {
@@ -279,6 +289,7 @@ impl Isolation for ProcessIsolation {
     fn free_thread(&self, thread: ThreadSlot) {
         with_state(|state| {
             let process = state.threads.free_thread(thread);
+            state.inspected_threads[process.0 as usize] = None;
             state.process_threads[process.0 as usize].remove(&state.threads.get_thread_id(thread));
         });
     }
@@ -286,7 +297,10 @@ impl Isolation for ProcessIsolation {
     fn guard_invariant(&self, check: &mut dyn FnMut()) {
         with_state(|state| state.pager.start_invariant());
         check();
-        with_state(|state| state.pager.finish_invariant());
+        with_state(|state| {
+            state.threads.complete_switch();
+            state.pager.finish_invariant();
+        });
     }
 
     fn guard_client(&self) {
@@ -320,20 +334,27 @@ impl Isolation for ProcessIsolation {
 
     fn start_inspection(&self, thread: ThreadSlot) -> ThreadSlot {
         let start_inspection = |state: &mut State| {
-            let thread = state.find_stateful_thread(thread).unwrap_or(thread);
-            state.switch_storage(thread);
+            let thread = if state.threads.has_sibling(thread) { state.find_stateful_thread(thread) } else { thread };
+            state.switch_inspected_storage(thread);
             state.pager.start_inspection();
+            // Only a replay evaluates the arguments of a log statement.
+            if get_selected_heap() == HeapKind::Run {
+                state.record_inspection();
+            }
             thread
         };
         with_state(start_inspection).expect(MISSING_TABLE_MESSAGE)
     }
 
-    fn resume_inspection(&self) {
-        with_state(|state| state.pager.start_inspection());
-    }
-
-    fn prefetch_inspection(&self, thread: ThreadSlot) {
-        with_state(|state| state.prefetch_inspection(thread));
+    fn end_inspection(&self, caller_thread: ThreadSlot, is_nested: bool) {
+        with_state(|state| {
+            state.threads.switch_float_mode(caller_thread);
+            state.switch_inspected_storage(caller_thread);
+            if is_nested {
+                std::hint::cold_path();
+                state.pager.start_inspection();
+            }
+        });
     }
 
     fn has_shared_thread_local(&self) -> bool {
@@ -382,6 +403,7 @@ impl State {
     fn create_process(&mut self, seed: u64) -> ProcessSlot {
         let process = self.free_processes.pop().unwrap_or_else(|| {
             self.process_threads.push(BTreeMap::new());
+            self.inspected_threads.push(None);
             ProcessSlot(self.process_threads.len() as u32 - 1)
         });
         self.pager.create_process(process);
@@ -403,28 +425,59 @@ impl State {
         process
     }
 
-    /// Returns the thread that an inspection uses instead of `worker`.
-    #[inline]
-    fn find_stateful_thread(&mut self, worker: ThreadSlot) -> Option<ThreadSlot> {
-        self.threads.has_sibling(worker).then_some(())?;
-        self.thread_local_guard.record_modification(&mut self.threads);
-        let live_threads = self.process_threads[self.threads.locate_thread(worker).1.0 as usize].values().copied();
+    /// Returns the thread that an inspection uses, which is `worker` unless only another has modified a thread-local.
+    #[inline(never)]
+    fn find_stateful_thread(&mut self, worker: ThreadSlot) -> ThreadSlot {
+        self.record_thread_use();
+        let process_index = self.threads.locate_thread(worker).1.0 as usize;
+        if let Some([_, thread]) = self.inspected_threads[process_index].filter(|&[earlier, _]| earlier == worker) {
+            return thread;
+        }
+        let live_threads = self.process_threads[process_index].values().copied();
         let candidates = std::iter::once(worker).chain(live_threads.filter(|&thread| thread != worker));
-        self.thread_local_guard.find_modifying_thread(&self.threads, candidates)
+        let thread = self.thread_local_guard.find_modifying_thread(&self.threads, candidates).unwrap_or(worker);
+        // Only a replay evaluates the arguments of a log statement.
+        if get_selected_heap() == HeapKind::Run {
+            self.inspected_threads[process_index] = Some([worker, thread]);
+        }
+        thread
+    }
+
+    /// Records that the current thread has run, unless for an inspection. That only matters for selecting one of several threads.
+    #[inline(always)]
+    fn record_thread_use(&mut self) {
+        if self.threads.has_sibling(self.threads.current) && !self.pager.use_guard.is_inspecting {
+            self.inspected_threads[self.pager.current.0 as usize] = None;
+            self.thread_local_guard.record_modification(&mut self.threads);
+        }
     }
 
     #[inline(always)]
     fn switch_thread(&mut self, thread: ThreadSlot) {
         self.threads.switch_float_mode(thread);
-        self.switch_storage(thread);
+        self.switch_storage(thread, Threads::switch_thread::<{ timing::IMMEDIATE }>);
         if self.hot_lines.sampled_thread == Some(thread) {
             self.start_sample();
         }
     }
 
-    /// Selects the thread-locals of `thread`, and the statics of its process.
+    /// Only an invariant or a packet filter defers the write of the thread pointer, because its end completes the switch.
     #[inline(always)]
-    fn switch_storage(&mut self, thread: ThreadSlot) {
+    fn switch_inspected_storage(&mut self, thread: ThreadSlot) {
+        let is_in_invariant = self.pager.use_guard.is_in_invariant;
+        self.switch_storage(thread, |threads, thread| match is_in_invariant {
+            true => threads.switch_thread::<{ timing::DEFERRED }>(thread),
+            false => threads.switch_thread::<{ timing::IMMEDIATE }>(thread),
+        });
+    }
+
+    /// Selects the thread-locals of `thread` with `switch_thread`, and the statics of its process.
+    #[inline(always)]
+    fn switch_storage(
+        &mut self,
+        thread: ThreadSlot,
+        switch_thread: impl FnOnce(&mut Threads, ThreadSlot) -> ProcessSlot,
+    ) {
         if !(self.threads.shared_symbols.is_empty() && self.threads.constant_symbols.is_empty())
             && let Some(symbol) = self.threads.transfer_variables(thread)
         {
@@ -435,11 +488,8 @@ impl State {
         {
             self.pager.violation = Some(Violation { restriction: Restriction::UseByInvariant, symbol });
         }
-        // The result only selects one of several threads.
-        if self.threads.has_sibling(self.threads.current) {
-            self.thread_local_guard.record_modification(&mut self.threads);
-        }
-        let (outgoing, incoming) = (self.pager.current, self.threads.switch_thread(thread));
+        self.record_thread_use();
+        let (outgoing, incoming) = (self.pager.current, switch_thread(&mut self.threads, thread));
         if incoming == outgoing {
             self.pager.end_inspection();
         } else {

@@ -8,14 +8,12 @@
 //!
 //! Those pages are loaded *on demand*: one keeps the value of its resident process while processes with a copy run.
 
-use super::hot_lines::prefetch_offsets;
 use super::page::{PageState, Restriction};
 use super::pager::{Pager, remove_index};
 use super::rules::get_class;
 use crate::memory::address_space::{SMALL_STATICS, is_zero};
 use crate::memory::heaps::{HeapKind, get_selected_heap, is_memory_counted, with_side_heap};
-use relaysim_format::{ClientType, ProcessSlot};
-use relaysim_prefetch::prefetch_lines;
+use relaysim_format::{ClientType, ProcessSlot, ThreadSlot};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -29,7 +27,18 @@ struct Process {
     /// An entry of its table is the linked address of a section that is not fixed.
     uses_linked_address: bool,
     /// An index into `Relocation::written_sections`.
-    client_type: Option<usize>,
+    client_type: Option<u16>,
+    /// That of its entry of `Relocation::inspection_tables`, or 0.
+    inspection_table_address: usize,
+    /// What an inspection of this process prefetches.
+    later_inspection: InspectionTarget,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct InspectionTarget {
+    pub thread: ThreadSlot,
+    pub process: ProcessSlot,
+    pub table_address: usize,
 }
 
 #[derive(Default)]
@@ -54,8 +63,6 @@ pub(super) struct Relocation {
     provisional_entries: Vec<(ProcessSlot, usize)>,
     /// The table that `with_host` has for each client. What only that has used stays unresolved in the client's own.
     inspection_tables: Vec<Box<[usize]>>,
-    /// The offsets in such a table, and in the block of a process, of the first sections that inspections have used.
-    inspected_offsets: [Vec<usize>; 2],
     /// The process before the latest switch.
     previous_process: ProcessSlot,
 }
@@ -75,6 +82,20 @@ impl Relocation {
     #[inline]
     fn get_process(&self, process: ProcessSlot) -> Process {
         self.processes.get(process.0 as usize).copied().unwrap_or_default()
+    }
+
+    /// Makes `current` the `later_inspection` of `earlier`. Returns that of `current`.
+    #[inline(always)]
+    pub fn link_inspections(&mut self, earlier: ProcessSlot, current: InspectionTarget) -> InspectionTarget {
+        if let Some(earlier) = self.processes.get_mut(earlier.0 as usize) {
+            earlier.later_inspection = current;
+        }
+        self.get_process(current.process).later_inspection
+    }
+
+    #[inline(always)]
+    pub fn prefetch_record(&self, process: ProcessSlot) {
+        relaysim_prefetch::prefetch_lines(self.processes.as_ptr().wrapping_add(process.0 as usize), 1);
     }
 
     fn edit_process(&mut self, process: ProcessSlot) -> &mut Process {
@@ -156,8 +177,9 @@ impl Pager {
     }
 
     /// Returns the index of the type of `process`, if it is a client.
+    #[inline]
     pub fn get_client_type(&self, process: ProcessSlot) -> Option<usize> {
-        self.relocation.get_process(process).client_type
+        self.relocation.get_process(process).client_type.map(usize::from)
     }
 
     /// Makes the current process, which has just started, a client of `client_type`. Returns the index of that.
@@ -167,7 +189,8 @@ impl Pager {
             relocation.written_sections.push(vec![false; self.copies.sections.len()]);
             relocation.written_sections.len() - 1
         });
-        relocation.edit_process(process).client_type = Some(type_index);
+        relocation.edit_process(process).client_type =
+            Some(u16::try_from(type_index).expect("a test has fewer than 65,536 types of client futures"));
         for position in 0..self.copies.eager_indices.len() {
             let index = self.copies.eager_indices[position];
             let mut pages = self.pages[self.copies.sections[index].page_indices.clone()].iter();
@@ -189,7 +212,6 @@ impl Pager {
             // Relocated copies serve the inspection, so that it causes no fault.
             let own_entries = with_side_heap(|| self.copies.get_table(process).to_vec());
             self.resolve_entry(index, true);
-            self.record_inspected_section(index);
             let inspection_table = &mut self.relocation.inspection_tables[process.0 as usize];
             for (index, own_entry) in own_entries.into_iter().enumerate() {
                 if let entry @ 1.. = self.copies.get_entry(process, index) {
@@ -215,33 +237,6 @@ impl Pager {
         self.prepare_open_pages(process);
     }
 
-    fn record_inspected_section(&mut self, index: usize) {
-        const MAX_SECTION_COUNT: usize = 8;
-        let ([entry_offsets, copy_offsets], mut offsets) =
-            (&mut self.relocation.inspected_offsets, self.copies.list_block_offsets(index));
-        let entry_offset = offsets.next().filter(|offset| !entry_offsets.contains(offset));
-        if entry_offset.is_some() && entry_offsets.len() < MAX_SECTION_COUNT {
-            with_side_heap(|| (entry_offsets.extend(entry_offset), copy_offsets.extend(offsets)));
-        }
-    }
-
-    #[inline]
-    pub fn prefetch_process_records(&self, process: ProcessSlot) {
-        prefetch_lines(self.relocation.processes.as_ptr().wrapping_add(process.0 as usize), 1);
-        prefetch_lines(self.relocation.inspection_tables.as_ptr().wrapping_add(process.0 as usize), 1);
-    }
-
-    /// Returns false unless `process` is a client that has been inspected.
-    #[inline]
-    pub fn prefetch_client_inspection(&self, process: ProcessSlot) -> bool {
-        let table = self.relocation.inspection_tables.get(process.0 as usize).filter(|table| !table.is_empty());
-        let prefetch_table = |table: &[usize]| {
-            prefetch_offsets(table.as_ptr().addr(), &self.relocation.inspected_offsets[0]);
-            prefetch_offsets(self.copies.locate_block(process), &self.relocation.inspected_offsets[1]);
-        };
-        table.inspect(|table| prefetch_table(table)).is_some()
-    }
-
     /// Whether `with_host` has modified the current client's relocated copy of the section `index`. Its entry is then filled.
     fn adopt_inspected_copy(&mut self, index: usize) -> bool {
         let (process, section) = (self.current, &self.copies.sections[index]);
@@ -262,8 +257,7 @@ impl Pager {
         {
             return;
         }
-        let client_type =
-            self.relocation.get_process(process).client_type.filter(|_| self.relocation.is_checked[index]);
+        let client_type = self.get_client_type(process).filter(|_| self.relocation.is_checked[index]);
         let is_checked =
             !is_group_written && client_type.is_some_and(|row| !self.relocation.written_sections[row][index]);
         let is_test = process == ProcessSlot::TEST;
@@ -295,8 +289,7 @@ impl Pager {
     /// Records that the client `process` has written to the page `index`, and so to its whole variable.
     pub fn record_client_write(&mut self, index: usize, process: ProcessSlot) {
         self.use_guard.record_client_use(index, process, true);
-        let (Some(type_index), Some(section_index)) =
-            (self.relocation.get_process(process).client_type, self.pages[index].section_index)
+        let (Some(type_index), Some(section_index)) = (self.get_client_type(process), self.pages[index].section_index)
         else {
             return;
         };
@@ -312,7 +305,9 @@ impl Pager {
         // This saves each of the other clients a trap.
         if self.copies.eager_indices.binary_search(&section_index).is_ok() {
             for (slot, other) in (0..).map(ProcessSlot).zip(&self.relocation.processes) {
-                if other.client_type == Some(type_index) && self.copies.get_entry(slot, section_index) == 0 {
+                if other.client_type.map(usize::from) == Some(type_index)
+                    && self.copies.get_entry(slot, section_index) == 0
+                {
                     self.copies.add_copy(slot, section_index, &[]);
                 }
             }
@@ -458,20 +453,34 @@ impl Pager {
     }
 
     /// Follows the switch to a process for `with_host`. An address that the caller has taken then leads to its copy too.
-    #[inline]
+    #[inline(always)]
     pub fn start_inspection(&mut self) {
         self.use_guard.is_inspecting = true;
-        if self.relocation.get_process(self.current).client_type.is_some() {
-            let (tables, slot) = (&mut self.relocation.inspection_tables, self.current.0 as usize);
-            if tables.get(slot).is_none_or(|table| table.is_empty()) {
-                with_side_heap(|| {
-                    tables.resize(tables.len().max(slot + 1), Box::default());
-                    tables[slot] = vec![0; self.copies.sections.len()].into();
-                });
-            }
+        if let Process { client_type: Some(_), inspection_table_address: address, .. } =
+            self.relocation.get_process(self.current)
+        {
             // SAFETY: the table is freed after the process, and a switch selects another.
-            unsafe { super::stubs::select_table(tables[slot].as_ptr().expose_provenance()) };
+            unsafe { super::stubs::select_table(if address == 0 { self.create_inspection_table() } else { address }) };
         }
+        if !self.relocation.open_indices.is_empty() {
+            self.close_caller_pages();
+        }
+    }
+
+    /// Returns its address.
+    #[cold]
+    fn create_inspection_table(&mut self) -> usize {
+        let (tables, slot) = (&mut self.relocation.inspection_tables, self.current.0 as usize);
+        with_side_heap(|| {
+            tables.resize(tables.len().max(slot + 1), Box::default());
+            tables[slot] = vec![0; self.copies.sections.len()].into();
+        });
+        self.relocation.processes[slot].inspection_table_address = tables[slot].as_ptr().expose_provenance();
+        self.relocation.processes[slot].inspection_table_address
+    }
+
+    #[inline(never)]
+    fn close_caller_pages(&mut self) {
         let caller = self.relocation.previous_process;
         if !self.relocation.get_process(caller).uses_linked_address {
             return;

@@ -155,7 +155,9 @@ impl State {
                 Treatment::Share => self.threads.shared_symbols.push(symbol),
                 Treatment::Inherit(_) => self.threads.adopt_initial_value(symbol),
                 Treatment::Isolate(Restriction::Modification) => self.threads.constant_symbols.push(symbol),
-                Treatment::Isolate(Restriction::UseByInvariant) => self.thread_local_guard.add_variable(symbol),
+                Treatment::Isolate(Restriction::UseByInvariant) => {
+                    self.thread_local_guard.add_variable(&self.threads, symbol)
+                }
                 Treatment::Isolate(_) => {}
             }
         }

@@ -63,7 +63,7 @@ pub(super) unsafe fn select_table(table_address: usize) {
     unsafe { (&raw mut RELAYSIM_STUB_STATE.table_address).write_volatile(table_address) };
 }
 
-#[cfg(target_arch = "x86_64")]
+#[inline(always)]
 pub(super) fn get_table_address() -> usize {
     // SAFETY: one thread executes.
     unsafe { (&raw const RELAYSIM_STUB_STATE.table_address).read_volatile() }

@@ -3,13 +3,13 @@
 //! A use cannot be trapped. That of a variable with a destructor shows when it registers the destructor. Any other shows in
 //! the result of a check that gets a host's value.
 
-use super::threads::Threads;
+use super::threads::{MaskedWord, Threads};
 use crate::memory::heaps::{HeapKind, get_selected_heap, with_side_heap};
 use relaysim_format::{StaticClass, StaticSymbol, Substitution, ThreadSlot};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// A larger variable is compared only when `with_host` or a check needs the result, and not at each switch.
-const MAX_SMALL_SIZE: usize = 256;
+pub(super) const MAX_SMALL_SIZE: usize = 256;
 
 /// The bytes of one variable, by thread slot.
 type ThreadValues = BTreeMap<u32, Box<[u8]>>;
@@ -30,8 +30,8 @@ impl Variable {
 pub(super) struct ThreadLocalGuard {
     /// Those of the workspace come first.
     variables: Vec<Variable>,
-    /// The small variables of the workspace.
-    pub small_symbols: Vec<&'static StaticSymbol>,
+    /// The small variables of the workspace, as words of a thread's block.
+    pub small_words: Vec<MaskedWord>,
     /// The variables with a destructor that the test has used, each with its first value in each thread of the hosts.
     used_variables: Vec<(&'static StaticSymbol, ThreadValues)>,
     /// The variables that the test has from another thread, each with the test's value and that thread's.
@@ -39,11 +39,12 @@ pub(super) struct ThreadLocalGuard {
 }
 
 impl ThreadLocalGuard {
-    pub fn add_variable(&mut self, symbol: &'static StaticSymbol) {
+    pub fn add_variable(&mut self, threads: &Threads, symbol: &'static StaticSymbol) {
         self.variables.push(Variable { symbol, has_destructor: false });
         self.variables.sort_by_key(|variable| !variable.is_in_workspace());
-        self.small_symbols
-            .extend((symbol.class != StaticClass::Dependency && symbol.size <= MAX_SMALL_SIZE).then_some(symbol));
+        if symbol.class != StaticClass::Dependency && symbol.size <= MAX_SMALL_SIZE {
+            self.small_words.extend(threads.list_words(symbol));
+        }
     }
 
     /// Records whether the current thread has modified a small variable of the workspace, which can get its initial value again.
@@ -53,7 +54,7 @@ impl ThreadLocalGuard {
         if threads.is_in_host(threads.current)
             && !threads.is_stateful(threads.current)
             && get_selected_heap() == HeapKind::Run
-            && self.small_symbols.iter().any(|symbol| threads.is_modified(symbol))
+            && threads.has_modified_word(&self.small_words)
         {
             threads.mark_stateful();
         }
@@ -108,14 +109,17 @@ impl ThreadLocalGuard {
     pub fn find_modifying_thread(
         &self,
         threads: &Threads,
-        candidates: impl Iterator<Item = ThreadSlot>,
+        mut candidates: impl Iterator<Item = ThreadSlot> + Clone,
     ) -> Option<ThreadSlot> {
-        let rank_thread = |thread| {
-            let has_workspace_state =
-                threads.is_stateful(thread) || self.find_modified_variable(threads, thread)?.is_in_workspace();
-            Some((thread, !has_workspace_state))
+        let (own_variables, other_variables) =
+            self.variables.split_at(self.variables.partition_point(Variable::is_in_workspace));
+        let has_modified = |thread, variables: &[Variable]| {
+            variables.iter().any(|variable| threads.is_modified_in_thread(thread, variable.symbol))
         };
-        candidates.filter_map(rank_thread).min_by_key(|&(_, rank)| rank).map(|(thread, _)| thread)
+        let mut own_candidates = candidates.clone().take_while(|_| !own_variables.is_empty());
+        own_candidates
+            .find(|&thread| threads.is_stateful(thread) || has_modified(thread, own_variables))
+            .or_else(|| candidates.find(|&thread| has_modified(thread, other_variables)))
     }
 
     /// Forgets the values of `thread`, which starts or runs its destructors.

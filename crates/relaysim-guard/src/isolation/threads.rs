@@ -2,10 +2,12 @@
 //!
 //! Each has its own copy of the real thread's storage and control block, which the thread pointer register selects.
 
+use super::thread_pointer::{self, timing};
 use crate::memory::address_space::STACK;
 use crate::sys::float_mode::FloatMode;
-use crate::sys::kernel::{__getauxval, call_kernel};
+use crate::sys::kernel::call_kernel;
 use relaysim_format::{ProcessSlot, StaticSymbol, ThreadSlot};
+use relaysim_prefetch::load_word;
 use std::alloc::{Layout, alloc};
 use std::arch::asm;
 use std::cell::Cell;
@@ -52,6 +54,12 @@ struct Thread {
     has_sibling: bool,
 }
 
+/// The bytes of a thread-local in one aligned word of a block.
+pub(super) struct MaskedWord {
+    pub offset: usize,
+    mask: usize,
+}
+
 /// Its vectors and blocks are on the run heap, because code under test sees the address of a thread-local.
 pub(super) struct Threads {
     threads: Vec<Thread>,
@@ -60,8 +68,6 @@ pub(super) struct Threads {
     float_mode_owner: ThreadSlot,
     /// The offset of the thread pointer in a block.
     pub pointer_offset: usize,
-    /// Whether user code may execute `wrfsbase`.
-    has_fsgsbase: bool,
     /// The variables that move to the next thread at each switch.
     pub shared_symbols: Vec<&'static StaticSymbol>,
     /// The variables that must keep their initial values.
@@ -95,7 +101,7 @@ fn read_thread_pointer() -> usize {
 impl Threads {
     /// Call this on the run's thread and the side heap, before any thread-local owns memory.
     pub fn new() -> Self {
-        const HWCAP2_FSGSBASE: u64 = 1 << 1;
+        thread_pointer::detect_instruction();
         let (mut size, mut alignment) = (0, 0);
         // SAFETY: neither function has a precondition.
         let control_block = unsafe {
@@ -124,7 +130,6 @@ impl Threads {
             current: ThreadSlot::TEST,
             float_mode_owner: ThreadSlot::TEST,
             pointer_offset: read_thread_pointer() - block.start,
-            has_fsgsbase: __getauxval(libc::AT_HWCAP2) & HWCAP2_FSGSBASE != 0,
             shared_symbols: Vec::new(),
             constant_symbols: Vec::new(),
             free_slots: Vec::new(),
@@ -255,6 +260,26 @@ impl Threads {
             || bytes.iter().zip(initial_bytes).any(|(byte, initial)| byte != initial)
     }
 
+    pub fn list_words(&self, symbol: &StaticSymbol) -> impl Iterator<Item = MaskedWord> {
+        let range = self.locate_variable(symbol);
+        assert!(range.end.next_multiple_of(WORD_SIZE) <= self.template.len(), "{} is outside the block", symbol.name);
+        (range.start / WORD_SIZE * WORD_SIZE..range.end).step_by(WORD_SIZE).map(move |offset| {
+            let bytes = std::array::from_fn(|index| if range.contains(&(offset + index)) { u8::MAX } else { 0 });
+            MaskedWord { offset, mask: usize::from_ne_bytes(bytes) }
+        })
+    }
+
+    /// Whether one of `words` differs from its initial value in the current thread.
+    #[inline]
+    pub fn has_modified_word(&self, words: &[MaskedWord]) -> bool {
+        let (block_address, template) = (self.get_thread(self.current).block_address, self.template.as_ptr());
+        // SAFETY: `list_words` has checked that each word is inside the template, which has the size of a block.
+        let compare_word = |&MaskedWord { offset, mask }: &MaskedWord| unsafe {
+            (load_word(block_address + offset) ^ template.add(offset).cast::<usize>().read_unaligned()) & mask
+        };
+        words.iter().map(compare_word).any(|changed_bits| changed_bits != 0)
+    }
+
     /// Makes the current thread's value of `symbol` the initial one.
     pub fn adopt_initial_value(&mut self, symbol: &StaticSymbol) {
         let (range, value) = (self.locate_variable(symbol), self.read_variable(symbol).to_vec());
@@ -334,19 +359,19 @@ impl Threads {
         }
     }
 
-    /// Returns the process of `incoming`.
-    #[inline]
-    pub fn switch_thread(&mut self, incoming: ThreadSlot) -> ProcessSlot {
+    /// Returns the process of `incoming`. `TIMING` is one of [`timing`].
+    #[inline(always)]
+    pub fn switch_thread<const TIMING: u8>(&mut self, incoming: ThreadSlot) -> ProcessSlot {
         self.current = incoming;
-        let Thread { block_address, process, .. } = self.get_thread(incoming);
-        let pointer = block_address + self.pointer_offset;
+        let (block_address, process) = self.locate_thread(incoming);
         // SAFETY: the block is a relocated copy of a valid one, and stays allocated. `Isolation` states the callers' rule.
-        unsafe {
-            #[cfg(target_arch = "x86_64")]
-            crate::sys::kernel::set_fs_base(pointer, self.has_fsgsbase);
-            #[cfg(target_arch = "aarch64")]
-            asm!("msr tpidr_el0, {}", in(reg) pointer, options(nostack, preserves_flags));
-        }
+        unsafe { thread_pointer::set_pointer::<TIMING>(block_address + self.pointer_offset) };
         process
+    }
+
+    /// Writes the thread pointer, if a switch has deferred that.
+    #[inline]
+    pub fn complete_switch(&mut self) {
+        self.switch_thread::<{ timing::IF_PENDING }>(self.current);
     }
 }

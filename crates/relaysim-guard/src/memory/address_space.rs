@@ -41,6 +41,8 @@ pub const TEMPLATE_VIEWS: Range<usize> = 333 * GIB..336 * GIB;
 pub const SHARD_MEMORY: Range<usize> = 352 * GIB..480 * GIB;
 /// The block of each process's small statics. It starts 1 MiB before a huge page boundary too.
 pub const SMALL_STATICS: Range<usize> = 336 * GIB + MIB..352 * GIB;
+/// Stays unmapped, so that a thread-local faults while the thread pointer is its midpoint. Only x86-64 uses it.
+pub const THREAD_POINTER_GUARD: Range<usize> = 2047 * GIB..2051 * GIB;
 /// Which shards have read or modified each page of statics. Only x86-64 uses it.
 pub const STATIC_USE_TABLE: Range<usize> = 2051 * GIB..2052 * GIB;
 /// The copies of statics of over 1 KiB. Only x86-64 uses it, so it can lie above 39 bits.

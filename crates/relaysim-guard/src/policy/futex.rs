@@ -5,6 +5,7 @@ use super::clock::{convert_timespec, read_clock};
 use super::escape::Escape;
 use crate::isolation::{find_parking_key, get_futex_key, read_thread_id};
 use crate::memory::heaps::can_suspend_stack;
+use crate::options::Hooks;
 use crate::state;
 use libc::{FUTEX_CMD_MASK, FUTEX_WAIT, FUTEX_WAIT_BITSET, FUTEX_WAKE, FUTEX_WAKE_BITSET};
 use libc::{FUTEX_LOCK_PI, FUTEX_LOCK_PI2, FUTEX_TID_MASK, FUTEX_TRYLOCK_PI, FUTEX_UNLOCK_PI, FUTEX_WAITERS};
@@ -17,6 +18,7 @@ const CONTENDED_MUTEX: u32 = 2;
 
 /// # Safety
 /// Unless `operation` is a wake, `address` must point to a futex word, and `timeout` must be null or valid.
+#[inline(always)]
 pub unsafe fn emulate_futex(
     address: usize,
     operation: c_int,
@@ -35,7 +37,7 @@ pub unsafe fn emulate_futex(
         FUTEX_LOCK_PI | FUTEX_LOCK_PI2 | FUTEX_TRYLOCK_PI | FUTEX_UNLOCK_PI => unsafe {
             emulate_owned_futex(AtomicU32::from_ptr(address as *mut u32), operation, timeout)
         },
-        command => Escape::SystemCall.report(format_args!("futex operation {command}")),
+        command => reject_command(command),
     }
 }
 
@@ -44,6 +46,7 @@ pub unsafe fn emulate_futex(
 /// # Safety
 /// If `operation` is a wait, `timeout` must be null or valid.
 #[cold]
+#[inline(never)]
 unsafe fn emulate_owned_futex(word: &AtomicU32, operation: c_int, timeout: *const libc::timespec) -> CallResult {
     let (command, thread_id) = (operation & FUTEX_CMD_MASK, read_thread_id());
     loop {
@@ -70,6 +73,13 @@ unsafe fn emulate_owned_futex(word: &AtomicU32, operation: c_int, timeout: *cons
     }
 }
 
+#[cold]
+#[inline(never)]
+fn reject_command(command: c_int) -> ! {
+    Escape::SystemCall.report(format_args!("futex operation {command}"))
+}
+
+#[inline(never)]
 fn wake_waiters(address: usize, max_count: usize) -> usize {
     state::get_active_hooks().map_or(0, |hooks| (hooks.wake_futex)(get_futex_key(address), max_count))
 }
@@ -80,6 +90,7 @@ pub fn is_wait(operation: c_int) -> bool {
 }
 
 /// Returns the time that remains of a wait whose timeout argument is `time`.
+#[inline(never)]
 fn convert_timeout(operation: c_int, time: libc::timespec) -> Duration {
     if !state::get_active_hooks().is_some_and(|hooks| (hooks.is_std_virtualized)()) {
         Escape::ThreadSleep.report("a blocking call with a timeout");
@@ -90,15 +101,23 @@ fn convert_timeout(operation: c_int, time: libc::timespec) -> Duration {
     convert_timespec(time).saturating_sub(if is_absolute { read_clock(clock) } else { Duration::ZERO })
 }
 
+/// It is inlined, because the processor mispredicts the return of each frame that spans the wait.
+#[inline(always)]
 fn wait_until_woken(word: &AtomicU32, timeout: Option<Duration>) -> CallResult {
-    let address = word.as_ptr().addr();
-    let Some(hooks) = state::get_active_hooks().filter(|hooks| timeout.is_some() || (hooks.can_wait_on_futex)()) else {
+    let (hooks, [futex_key, lock_key]) = prepare_wait(word.as_ptr().addr(), timeout.is_some());
+    let is_woken = (hooks.wait_on_futex)(futex_key, lock_key, word.load(Relaxed) == CONTENDED_MUTEX, timeout);
+    if is_woken { Ok(0) } else { Err(libc::ETIMEDOUT) }
+}
+
+/// Ends the run if the caller cannot wait. Returns the keys of the futex at `address`, and of its lock.
+#[inline(never)]
+fn prepare_wait(address: usize, has_timeout: bool) -> (&'static Hooks, [usize; 2]) {
+    let Some(hooks) = state::get_active_hooks().filter(|hooks| has_timeout || (hooks.can_wait_on_futex)()) else {
         Escape::BlockingWait.report("a wait on a lock, condition variable or blocking channel")
     };
     if !can_suspend_stack() {
         Escape::UnsupportedWait.report("a wait on a lock in a log statement or in generated code");
     }
-    let [futex_key, lock_key] = [address, find_parking_key(address).unwrap_or(address)].map(get_futex_key);
-    let is_woken = (hooks.wait_on_futex)(futex_key, lock_key, word.load(Relaxed) == CONTENDED_MUTEX, timeout);
-    if is_woken { Ok(0) } else { Err(libc::ETIMEDOUT) }
+    let futex_key = get_futex_key(address);
+    (hooks, [futex_key, find_parking_key(address).map_or(futex_key, get_futex_key)])
 }

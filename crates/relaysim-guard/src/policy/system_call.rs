@@ -20,6 +20,7 @@ const PR_GET_AUXV: c_int = 0x4155_5856;
 ///
 /// # Safety
 /// `arguments` must be valid for the system call `number`.
+#[inline(always)]
 pub unsafe fn emulate_system_call<const COUNT: usize>(number: c_long, arguments: [usize; COUNT]) -> CallResult {
     let get_argument = |index: usize| *arguments.get(index).unwrap_or(&0);
     match number {

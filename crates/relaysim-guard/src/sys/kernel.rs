@@ -14,7 +14,7 @@ unsafe extern "C" {
 
 /// The number comes last, so that the arguments are already in the kernel's registers.
 #[unsafe(naked)]
-unsafe extern "C" fn execute_system_call(
+pub unsafe extern "C" fn execute_system_call(
     _: usize,
     _: usize,
     _: usize,
@@ -44,46 +44,6 @@ pub unsafe fn call_kernel<const COUNT: usize>(number: c_long, arguments: [usize;
     match unsafe { execute_system_call(first, second, third, fourth, fifth, sixth, number) } {
         result @ -4095..0 => Err(io::Error::from_raw_os_error(-result as i32)),
         result => Ok(result as usize),
-    }
-}
-
-/// Sets the thread pointer, with a system call unless `has_fsgsbase`. Neither way leaves a trace in a register or on the
-/// stack, where code under test could read it as uninitialized memory.
-///
-/// # Safety
-/// `address` must be a valid thread pointer.
-#[cfg(target_arch = "x86_64")]
-#[inline(always)]
-pub unsafe fn set_fs_base(address: usize, has_fsgsbase: bool) {
-    const ARCH_SET_FS: usize = 0x1002;
-    /// Its last word holds the real stack pointer.
-    static mut SCRATCH_STACK: [usize; 16] = [0; _];
-    // SAFETY: the caller guarantees the address. One thread executes, and signal handlers have their own stack.
-    unsafe {
-        std::arch::asm!(
-            "test {has_fsgsbase}, {has_fsgsbase}",
-            "jnz 2f",
-            "mov [rip + {stack} + 120], rsp",
-            "lea rsp, [rip + {stack} + 120]",
-            ".irp register, rax, rcx, rdi, r10, r11, {number}",
-            r"push \register",
-            ".endr",
-            "mov edi, {operation}",
-            "call {function}",
-            ".irp register, r11, r11, r10, rdi, rcx, rax, rsp",
-            r"pop \register",
-            ".endr",
-            "jmp 3f",
-            "2: wrfsbase rsi",
-            "3:",
-            in("rsi") address,
-            has_fsgsbase = in(reg_byte) u8::from(has_fsgsbase),
-            stack = sym SCRATCH_STACK,
-            function = sym execute_system_call,
-            number = const libc::SYS_arch_prctl,
-            operation = const ARCH_SET_FS,
-            options(nostack),
-        );
     }
 }
 

@@ -123,7 +123,7 @@ fn dispatch_signal(signal: c_int, info: &libc::siginfo_t, registers: &mut libc::
 
 /// Returns whether the access to `address` can be repeated.
 fn handle_page_fault(address: usize, registers: &mut libc::mcontext_t) -> bool {
-    if crate::shared_state::handle_fault(address) {
+    if isolation::handle_thread_local_fault(address) || crate::shared_state::handle_fault(address) {
         return true;
     }
     // The pager makes a static writable before its code is inspected. A write to a verified page can be the pager's own.

@@ -3,7 +3,7 @@
 //! Invariant: `RUNNING_COROUTINE` and `BlockingState::thread` belong to the innermost running coroutine.
 #![allow(unsafe_code)]
 
-use super::stack::{StackKind, abandon_stack, acquire_stack, get_last_address, leave_stack, release_stack};
+use super::stack::{StackKind, abandon_stack, acquire_stack, get_last_address, release_stack};
 use crate::executor::{ThreadContext, ThreadStack};
 use crate::run_local::run_local;
 use crate::task::unwinding::catch_unwind;
@@ -78,6 +78,7 @@ impl<R> Coroutine<R> {
     }
 
     /// Returns `None` if the coroutine suspends or has already returned. Its panic propagates.
+    #[inline(always)]
     pub(super) fn resume_execution(&mut self, reason: ResumeReason) -> Option<R> {
         let inner = self.inner.as_mut()?;
         let outer_slot = with_world(|world| {
@@ -85,7 +86,7 @@ impl<R> Coroutine<R> {
             world.executor.statics.get_thread()
         });
         let outer_yielder = RUNNING_COROUTINE.take();
-        let result = match leave_stack(|_| inner.resume(reason)) {
+        let result = match inner.resume(reason) {
             CoroutineResult::Yield(suspension_address) => {
                 self.stack_address = suspension_address;
                 None
@@ -104,11 +105,15 @@ impl<R> Coroutine<R> {
             }
             swap(&mut world.executor.blocking.thread, &mut self.thread);
         });
-        if let Some(inner) = self.inner.take_if(|inner| inner.done()) {
-            release_stack(self.stack_kind, ManuallyDrop::into_inner(inner).into_stack());
-            *self.thread = ThreadContext::default();
-        }
-        result.map(|result| result.unwrap_or_else(|payload| resume_unwind(payload)))
+        result.map(|result| self.finish_execution(result))
+    }
+
+    #[inline(never)]
+    fn finish_execution(&mut self, result: std::thread::Result<R>) -> R {
+        let inner = self.inner.take().expect("the coroutine has just returned");
+        release_stack(self.stack_kind, ManuallyDrop::into_inner(inner).into_stack());
+        *self.thread = ThreadContext::default();
+        result.unwrap_or_else(|payload| resume_unwind(payload))
     }
 
     /// Returns the stack of a suspended coroutine to the pool.
@@ -133,13 +138,30 @@ pub(super) fn is_on_event_loop_stack() -> bool {
     matches!(RUNNING_COROUTINE.get(), Some(RunningCoroutine { stack_kind: StackKind::EventLoop, .. }))
 }
 
+/// Returns the lowest address of the caller's frame.
+#[inline(always)]
+pub(super) fn read_stack_pointer() -> usize {
+    let address;
+    // SAFETY: the instruction only reads the register. Without `nostack`, the compiler keeps nothing below it.
+    unsafe {
+        #[cfg(target_arch = "x86_64")]
+        std::arch::asm!("mov {}, rsp", out(reg) address, options(nomem, preserves_flags));
+        #[cfg(target_arch = "aarch64")]
+        std::arch::asm!("mov {}, sp", out(reg) address, options(nomem, preserves_flags));
+    }
+    address
+}
+
 /// Returns from the `resume_execution` call of the innermost coroutine.
+///
+/// The processor mispredicts the return of each frame that spans a switch of stacks, so both functions are inlined.
+#[inline(always)]
 pub(super) fn suspend_coroutine() -> ResumeReason {
     let slot = with_world(|world| world.executor.statics.get_thread());
     let coroutine = RUNNING_COROUTINE.take().expect("the caller runs on a coroutine");
     // SAFETY: by the module's invariant, the pointer refers to the argument of the coroutine that runs this code.
     let yielder = unsafe { coroutine.yielder.as_ref() };
-    let reason = leave_stack(|suspension_address| yielder.suspend(suspension_address));
+    let reason = yielder.suspend(read_stack_pointer());
     RUNNING_COROUTINE.set(Some(coroutine));
     with_world(|world| world.executor.restore_thread(slot));
     reason

@@ -23,12 +23,15 @@ use super::thread::call_on_thread;
 use super::thread_pool::{PoolGuard, occupy_pool};
 use super::unwinding::{catch_unwind, report_waiting_destructor};
 use super::{get_current_key, with_unconstrained_budget};
-use crate::executor::{BoxedFuture, CallContext, Driving, Executor, POLL_BUDGET, TaskContext, TaskGroup, ThreadPool};
+use crate::executor::{
+    BoxedFuture, CallContext, Driving, Executor, HeldLocks, IncarnationId, POLL_BUDGET, TaskContext, TaskGroup,
+    ThreadPool,
+};
 use crate::outcome::fail_run;
 use crate::task_key::TaskKey;
 use crate::world::{World, create_waker, try_with_world, update_world, with_idle_world, with_world};
-use coroutine::{Coroutine, ResumeReason, locate_parent_link, suspend_coroutine};
-use relaysim_model::{Failure, FailureKind};
+use coroutine::{Coroutine, ResumeReason, locate_parent_link, read_stack_pointer, suspend_coroutine};
+use relaysim_model::{Failure, FailureKind, ThreadSlot};
 use stack::StackKind;
 use std::any::Any;
 use std::future::poll_fn;
@@ -290,33 +293,48 @@ fn abandon_wait(drop_state: &mut dyn FnMut()) {
     suspend_coroutine();
 }
 
+/// What a thread gives up while it is suspended.
+struct SuspendedState {
+    thread: (IncarnationId, ThreadSlot),
+    held_locks: HeldLocks,
+}
+
 /// Meanwhile, the executor selects the caller's thread for no other task. An abort of the task sets `is_aborted`.
-#[inline(never)]
+#[inline(always)]
 fn suspend_task(task: TaskKey, is_aborted: &mut bool) -> ResumeReason {
+    let state = start_suspension(task, read_stack_pointer());
+    let reason = suspend_coroutine();
+    end_suspension(task, state, reason, is_aborted)
+}
+
+#[inline(never)]
+fn start_suspension(task: TaskKey, frame_address: usize) -> SuspendedState {
     report_waiting_destructor();
-    let thread = with_world(|World { executor, .. }| {
-        executor.blocking.suspensions.start_suspension(
-            task,
-            executor.statics.get_thread(),
-            (&raw const task).addr(),
-            locate_parent_link(),
-        );
+    with_world(|World { executor, .. }| {
+        let thread = executor.statics.get_thread();
+        executor.blocking.suspensions.start_suspension(task, thread, frame_address, locate_parent_link());
         let thread = executor.occupy_thread();
         executor.suspend_thread();
-        thread
-    });
-    let held_locks = with_world(|world| world.executor.take_held_locks());
-    let mut reason = suspend_coroutine();
+        SuspendedState { thread, held_locks: executor.take_held_locks() }
+    })
+}
+
+#[inline(never)]
+fn end_suspension(
+    task: TaskKey,
+    state: SuspendedState,
+    mut reason: ResumeReason,
+    is_aborted: &mut bool,
+) -> ResumeReason {
     while with_world(|world| world.executor.blocking.is_sampling) {
-        worker::store_stack_sample();
-        reason = suspend_coroutine();
+        reason = worker::store_stack_sample();
     }
     if reason == ResumeReason::Wake {
         with_world(|World { executor, .. }| {
             executor.blocking.suspensions.end_suspension(task);
             *is_aborted |= executor.resume_thread();
-            executor.release_thread(thread);
-            executor.restore_held_locks(held_locks);
+            executor.release_thread(state.thread);
+            executor.restore_held_locks(state.held_locks);
         });
     }
     reason

@@ -55,10 +55,3 @@ pub(super) fn abandon_stack(kind: StackKind, stack: ThreadStack, address: usize)
         None => update_world(move |world| world.hooks.process_memory.map(|memory| memory.abandon_stack(frames))),
     }
 }
-
-/// Calls `switch_stack` with an address below the caller's frame. It must keep nothing but saved registers in its own.
-#[inline(never)]
-pub(super) fn leave_stack<T>(switch_stack: impl FnOnce(usize) -> T) -> T {
-    let position = 0_u8;
-    std::hint::black_box(switch_stack(std::hint::black_box(&raw const position).addr()))
-}

@@ -67,10 +67,13 @@ pub(in crate::task) fn sample_suspended_thread(task: TaskKey) -> Vec<u64> {
     })
 }
 
+/// Suspends the caller again afterwards.
 #[cold]
-pub(super) fn store_stack_sample() {
+#[inline(never)]
+pub(super) fn store_stack_sample() -> ResumeReason {
     let backtrace = with_world(|world| world.hooks.capture_backtrace).map(|capture_backtrace| capture_backtrace());
     with_world(|world| world.executor.blocking.stack_sample = backtrace.unwrap_or_default());
+    suspend_coroutine()
 }
 
 /// The future in the slot of a task whose poll is blocked.

@@ -603,3 +603,41 @@ fn invariant_reports_repeated_checks(sim: &mut Sim) {
         Ok::<(), u8>(())
     });
 }
+
+#[inline(never)]
+fn locate_thread_local() -> usize {
+    black_box(REQUEST_COUNT.with(|count| count.as_ptr().addr()))
+}
+
+/// After enough inspections without a thread-local, the simulator defers the switch of the thread pointer to the next use.
+#[relaysim::test]
+fn invariant_uses_a_thread_local_after_many_inspections(sim: &mut Sim) {
+    let request_counts = relaysim::HostState::<u32>::new_volatile();
+    let host_counts = request_counts.clone();
+    add_hosts(sim, move |_| {
+        let counts = host_counts.clone();
+        async move {
+            loop {
+                handle_request(counts.update_value(|count| (*count += 1, *count).1));
+                sleep(DELAY / 4).await;
+            }
+        }
+    });
+    let (own_address, mut check_count) = (locate_thread_local(), 0);
+    sim.add_invariant("own copies", move || {
+        let hosts = ["stable", "restarted"].map(|name| (name, request_counts.read_value(name, |count| count + 1)));
+        for (name, expected) in hosts.into_iter().cycle().take(5000) {
+            assert_eq!(with_host(name, || NEXT_ID.load(Relaxed)), expected, "{name}");
+        }
+        let read_count = || black_box(&REQUEST_COUNT).get();
+        check_count += 1;
+        let (name, expected) = hosts[check_count / 4 % 2];
+        match check_count % 4 {
+            0 => assert_eq!(with_host(name, read_count), expected, "{name}"),
+            1 => assert_eq!(with_host(name, || (with_host("client", || ()), read_count()).1), expected, "{name}"),
+            2 => assert_eq!(locate_thread_local(), own_address),
+            _ => {}
+        }
+        Ok::<(), &str>(())
+    });
+}
