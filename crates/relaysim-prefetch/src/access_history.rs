@@ -6,6 +6,7 @@
 
 use crate::access_record::{Access, AccessRecord};
 use crate::access_training::SiteTraining;
+use crate::flow_table::FlowKey;
 use crate::prefetch_lines;
 
 /// Logging is enabled for `LOGGED_POLL_COUNT` polls, and then disabled for `UNLOGGED_POLL_COUNT`.
@@ -39,6 +40,8 @@ type ReportFunction = fn(site_indices: &[u32]);
 
 /// See the module's documentation. It is inactive until its first phase has ended, and without a logger.
 pub struct AccessHistory {
+    /// Whether a flow has had a segment. Otherwise all packets are those of TCP, whose readers have the keys of tasks.
+    pub has_flows: bool,
     /// A direct-mapped table without tags: keys that collide share a record. The length is 0 or a power of two.
     records: Vec<AccessRecord>,
     /// One bit per record that has `MIN_PREFETCHED_LINE_COUNT` lines, followed by a byte of padding.
@@ -57,6 +60,7 @@ pub struct AccessHistory {
 impl Default for AccessHistory {
     fn default() -> Self {
         Self {
+            has_flows: false,
             records: Vec::new(),
             bitmap: Vec::new(),
             segment: None,
@@ -76,9 +80,8 @@ pub(crate) fn get_task_key(slot_index: usize) -> u32 {
 }
 
 impl AccessHistory {
-    /// Whether there are records.
     #[inline(always)]
-    pub fn is_active(&self) -> bool {
+    fn is_active(&self) -> bool {
         !self.records.is_empty()
     }
 
@@ -175,6 +178,15 @@ impl AccessHistory {
     pub(crate) fn start_segment(&mut self, key: u32) {
         if self.is_active() {
             self.switch_segment(Some(self.get_index(key)));
+        }
+    }
+
+    /// As [`Self::start_segment`], for a datagram of `flow` that the current poll has received.
+    #[inline(always)]
+    pub(crate) fn start_flow_segment(&mut self, flow: FlowKey) {
+        if self.is_active() {
+            self.has_flows = true;
+            self.start_segment(flow.0);
         }
     }
 

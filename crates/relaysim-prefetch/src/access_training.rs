@@ -14,6 +14,8 @@ const MAX_EXECUTIONS_PER_MISS: u64 = 10;
 const MAX_SEGMENTS_PER_MISS: u64 = 300;
 /// With fewer predicted misses per segment, the history costs more than it saves, and no site is selected.
 const MIN_MISSES_PER_SEGMENT: u64 = 1;
+/// The same holds with more accesses per predicted miss, because the misses are then a small part of the time.
+const MAX_ACCESSES_PER_MISS: u64 = 1000;
 
 #[derive(Clone, Copy, Default)]
 struct SiteScore {
@@ -77,7 +79,8 @@ impl SiteTraining {
                 && score.predicted_miss_count * MAX_SEGMENTS_PER_MISS > self.segment_count
         });
         let miss_count: u64 = sites.clone().map(|(_, score)| score.predicted_miss_count).sum();
-        let is_profitable = miss_count >= MIN_MISSES_PER_SEGMENT * self.segment_count;
+        let is_profitable = miss_count >= MIN_MISSES_PER_SEGMENT * self.segment_count
+            && miss_count * MAX_ACCESSES_PER_MISS >= self.access_count;
         sites.map(|(index, _)| index).filter(|_| is_profitable).collect()
     }
 }
@@ -106,6 +109,17 @@ mod tests {
     #[test]
     fn only_a_site_that_misses_on_recurring_lines_is_selected() {
         assert_eq!(train_sessions(|_| 8), [4]);
+    }
+
+    #[test]
+    fn no_site_is_selected_if_misses_are_rare_among_the_accesses() {
+        let mut training = SiteTraining::new(2);
+        (training.scores[1], training.segment_count) =
+            (SiteScore { execution_count: 50, predicted_miss_count: 50 }, 10);
+        for (access_count, expected) in [(50_000, &[1][..]), (50_001, &[])] {
+            training.access_count = access_count;
+            assert_eq!(training.select_sites(), expected);
+        }
     }
 
     #[test]

@@ -177,7 +177,7 @@ impl TaskPrefetcher {
         {
             self.prefetch_task(slots, slot_index as usize, false);
         }
-        self.history.start_segment(flow.0);
+        self.history.start_flow_segment(flow);
         self.received_flow = Some(flow);
         self.prediction_credit -= 1;
     }

@@ -39,9 +39,7 @@ impl Network {
         let (tick, packet_count) = (timeline.clock.get_current_tick(), packets.len());
         if tick > self.arrivals.prefetched_tick
             && packet_count < MIN_LOOKAHEAD_LENGTH
-            && (executor.prefetcher.start_batch()
-                || self.udp.is_prefetched()
-                || executor.prefetcher.history.is_active())
+            && (executor.prefetcher.start_batch() || self.udp.is_prefetched() || executor.prefetcher.history.has_flows)
         {
             self.arrivals.prefetched_tick = self.prefetch_next_ticks(executor, &packets, tick);
         }
@@ -57,7 +55,9 @@ impl Network {
                 let Some(Arrival { mut packet, .. }) = remaining.next() else { break };
                 remaining.as_slice().get(HEADER_PREFETCH_DISTANCE).inspect(|arrival| arrival.packet.prefetch_header());
                 executor.prefetch_predicted_task();
-                executor.prefetcher.history.prefetch_accesses(packet.flow.0);
+                if executor.prefetcher.history.has_flows {
+                    executor.prefetcher.history.prefetch_accesses(packet.flow.0);
+                }
                 if packet.is_burst() {
                     self.receive_leading_segments(timeline, executor, &mut packet);
                 }
@@ -93,7 +93,7 @@ impl Network {
     #[inline(always)]
     fn prefetch_packet_batch<'a>(&self, executor: &mut Executor, packets: impl Iterator<Item = &'a Packet> + Clone) {
         packets.clone().for_each(Packet::prefetch_header);
-        if executor.prefetcher.history.is_active() {
+        if executor.prefetcher.history.has_flows {
             packets.clone().for_each(|packet| executor.prefetcher.history.prefetch_record(packet.flow.0));
         }
         let predicts_tasks = executor.prefetcher.start_batch();
