@@ -16,7 +16,10 @@ topology=$1
 output_directory=$(realpath "$2")
 IFS=, read -ra faults <<<"$3"
 # The reference and the farm must run the same build, and the default of --pgo differs between them.
-run_arguments=(run --no-pgo --message-format json --output-directory "$output_directory/local" "${@:4}")
+run_command=(relaysim run --no-pgo --message-format json --output-directory "$output_directory/local")
+run_arguments=("${@:4}")
+# Each line has the arguments of a further client.
+mapfile -t other_runs < <(printf %s "${OTHER_RUN_ARGUMENTS:-}")
 stack_script=$(realpath "$(dirname "$0")/../../deploy/replicated-stack.sh")
 faulty_runner=$(realpath "$(dirname "$0")/faulty-runner.sh")
 readonly SUBNET=192.0.2
@@ -65,7 +68,7 @@ start_host() {
     case $1 in
         1?) command=("$stack_script" run --members "$MEMBER_LIST" --index $(($1 - 10)) --data-directory "${disk%/*}") ;;
         2?) command=(relaysim farm coordinator --listen "$SUBNET.$1:7400" --plain-http --data-directory "$disk" --lease-duration 6s) ;;
-        3?) command=(env "TMPDIR=$disk" relaysim farm worker --jobs 1 --name "worker-$1") ;;
+        3?) command=(env "TMPDIR=$disk" relaysim farm worker --jobs $(($1 <= 32 ? ${MAX_JOB_COUNT:-1} : 1)) --name "worker-$1") ;;
     esac
     if ((load_worker_count > 0)) && [[ $1 == 3[1-4] ]]; then
         command=(env "TMPDIR=$disk" nice load --farm "$RELAYSIM_FARM" --worker-count $((load_worker_count / 4))
@@ -102,9 +105,19 @@ find_member() {
     done
 }
 
+# Prints the host that got the last job of a diagnosis, once there is one.
+find_planner() {
+    local index
+    until index=$(grep '"shard_count":0' history.jsonl | tail --lines 1 | jq .response.request_index); do
+        sleep 1
+    done
+    sed --quiet "$((index + 1)){p;q}" history.jsonl | jq --raw-output '.request.body.worker.name[7:9]'
+}
+
 resolve_target() {
     case $1 in
         worker) choose_random "${WORKERS[@]}" ;;
+        planner) find_planner ;;
         coordinator) choose_random "${coordinators[@]}" ;;
         primary | synchronous) find_member "$1" ;;
         *) echo "error: unknown target $1" >&2 && exit 2 ;;
@@ -177,6 +190,14 @@ inject_fill() {
     mount --options remount,size=4g "$disk"
 }
 
+inject_prune() {
+    local deadline=$((SECONDS + $2))
+    while ((SECONDS < deadline)); do
+        relaysim farm prune --older-than 0s &>>prune.log || log_event "VIOLATION: farm prune exited with $?"
+        sleep 0.2
+    done
+}
+
 inject_destroy() {
     signal_host KILL "$1"
     sleep "$2"
@@ -215,9 +236,24 @@ run_client() {
     while [[ ! -e stop ]]; do
         index=$((index + 1)) exit_code=0
         name=client-$1-$index.jsonl
-        relaysim "${run_arguments[@]}" --fresh --farm "${RELAYSIM_FARM//,//clients/$name,}/clients/$name" \
+        "${run_command[@]}" "${@:2}" --fresh --farm "${RELAYSIM_FARM//,//clients/$name,}/clients/$name" \
             >"$name" 2>>"client-$1.log" || exit_code=$?
         echo "$exit_code" >"$name.exit-code"
+    done
+}
+
+# A cause gets only one diagnosis, so the failures of the reference keep one active during each fault.
+upload_failures() {
+    local path url deadline
+    for path in local/failures/*.bundle; do
+        [[ -e $path && ! -e stop ]] || break
+        url=$(relaysim farm upload "$path" 2>>upload.log | grep --only-matching 'http://.*/diagnoses/[0-9]*') ||
+            { log_event "VIOLATION: farm upload $path printed no URL" && break; }
+        deadline=$((SECONDS + 600))
+        until [[ $(curl --silent --max-time 10 --oauth2-bearer "$RELAYSIM_TOKEN" "${url/diagnoses/api/diagnoses}") =~ \"state\":\"(complete|failed) ]]; do
+            ((SECONDS < deadline)) || { log_event "VIOLATION: $url is active for 600 s" && return; }
+            sleep 0.5
+        done
     done
 }
 
@@ -231,13 +267,21 @@ run_load_client() {
     done
 }
 
+append_reference() {
+    "${run_command[@]}" "$@" --jobs 4 >>"$output_directory/reference.jsonl" || (($? == 1 || $? == 4)) || exit 2
+}
+
 mkdir "$output_directory"
 if ((load_worker_count > 0)); then
     ulimit -n 20000
     # A bundle has the seed of its verdict, but the trace of one of the 16.
     check_options=(--max-replay-count 0)
 else
-    relaysim "${run_arguments[@]}" --jobs 4 >"$output_directory/reference.jsonl" || (($? == 1 || $? == 4)) || exit 2
+    append_reference "${run_arguments[@]}"
+    for line in "${other_runs[@]}"; do
+        read -ra arguments <<<"$line"
+        append_reference "${arguments[@]}"
+    done
     check_options=(--reference reference.jsonl)
 fi
 cd "$output_directory"
@@ -272,13 +316,20 @@ done
 client_ids=()
 for name in a b; do
     touch "client-$name-1.jsonl"
-    run_client "$name" &
+    run_client "$name" "${run_arguments[@]}" &
+    client_ids+=($!)
+done
+for index in "${!other_runs[@]}"; do
+    read -ra arguments <<<"${other_runs[index]}"
+    run_client "other$index" "${arguments[@]}" &
     client_ids+=($!)
 done
 if ((load_worker_count > 0)); then
     run_load_client &
-    client_ids+=($!)
+else
+    upload_failures &
 fi
+client_ids+=($!)
 while true; do
     relaysim farm list --limit 4 &>/dev/null || true
     sleep 0.5
