@@ -193,9 +193,14 @@ inject_fill() {
 inject_prune() {
     local deadline=$((SECONDS + $2))
     while ((SECONDS < deadline)); do
-        relaysim farm prune --older-than 0s &>>prune.log || log_event "VIOLATION: farm prune exited with $?"
+        relaysim farm prune --older-than "${3:-0s}" "${@:4}" &>>prune.log || log_event "VIOLATION: farm prune exited with $?"
         sleep 0.2
     done
+}
+
+# The age lets a client read its campaign, even after an outage.
+inject_prune_failures() {
+    inject_prune "$@" 30s --include-failures
 }
 
 inject_destroy() {

@@ -17,5 +17,6 @@ options="relay_chain --executable $(realpath "$3") --parameter duration=40s --pa
 export LOAD_WORKER_COUNT=${LOAD_WORKER_COUNT:-1000}
 # The load generator distinguishes campaigns by their parameters.
 export LOAD_RUN_ARGUMENTS="$options --parameter bug=false --priority 10 --seeds 0..${LOAD_SEED_COUNT:-2000000}"
+export OTHER_RUN_ARGUMENTS="$options --parameter loss=true --shards 2 --seeds 0..2000"
 # shellcheck disable=SC2086  # `options` has several words.
 "$(dirname "$0")/run-faults.sh" "$1" "$2" "${FAULTS:-$faults}" $options --seeds 0..2000 --schedule "$schedule_path"

@@ -62,7 +62,10 @@ pub async fn collect_evidence(sources: &EvidenceSources, token: &str) -> Result<
     let nondeterministic_test = sources.nondeterministic_test.clone();
     let mut evidence = Evidence { history, reference, nondeterministic_test, campaigns, ..Evidence::default() };
     evidence.trial_lists = farm.read_trial_lists(&evidence.history).await?;
-    evidence.diagnoses = farm.read_diagnoses(&evidence).await?;
+    let histories = farm.read_histories().await?;
+    evidence.diagnoses = farm.read_diagnoses(&evidence, &histories).await?;
+    evidence.rechecks =
+        histories.iter().flat_map(|history| list_items(&history["rechecks"])).unique().cloned().collect();
     evidence.faulty_workers.clone_from(&sources.faulty_workers);
     for path in &sources.client_output_paths {
         evidence.client_outputs.insert(path.clone(), read_json_lines(path)?);
@@ -222,9 +225,9 @@ impl FarmReader<'_> {
         Ok(lists.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
-    async fn read_diagnoses(&self, evidence: &Evidence) -> Result<BTreeMap<i64, Option<Value>>> {
-        let (histories, calls) = (self.read_histories().await?, &evidence.history.calls);
-        let responses = calls.iter().filter_map(|call| Some((call.get_path(), &call.response.as_ref()?.body)));
+    async fn read_diagnoses(&self, evidence: &Evidence, histories: &[Value]) -> Result<BTreeMap<i64, Option<Value>>> {
+        let responses =
+            evidence.history.calls.iter().filter_map(|call| Some((call.get_path(), &call.response.as_ref()?.body)));
         let client_histories = responses.clone().filter(|(path, _)| path.starts_with("/api/history/"));
         let histories = histories.iter().chain(client_histories.map(|(_, body)| body));
         let ids = (histories.flat_map(|history| list_items(&history["diagnoses"])))

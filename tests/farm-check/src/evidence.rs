@@ -97,6 +97,8 @@ pub struct Evidence {
     /// The answer to `GET /api/diagnoses/ID` for each diagnosis that the history or a campaign names, or `None` if the
     /// farm no longer has it.
     pub diagnoses: BTreeMap<i64, Option<Value>>,
+    /// The rechecks that campaigns have run for earlier diagnoses, from `GET /api/history/ID`.
+    pub rechecks: Vec<Value>,
     /// The digest of each downloaded and decompressed build, by build ID.
     pub build_digests: BTreeMap<String, Result<String, String>>,
     /// The digest of each downloaded bundle or capture, by key.

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use serde_json::Value;
 
 const MAX_DIAGNOSIS_COUNT: usize = 20;
+const MAX_RECHECK_TRIAL_COUNT: usize = 4000;
 
 pub(super) fn check_diagnoses(index: &Index, violations: &mut Violations) {
     let diagnoses = index.evidence.diagnoses.values().flatten().collect_vec();
@@ -22,7 +23,36 @@ pub(super) fn check_diagnoses(index: &Index, violations: &mut Violations) {
             format!("diagnosis {} has the cause of diagnosis {}", later["id"], earlier["id"])
         });
     }
-    index.evidence.campaigns.iter().for_each(|campaign| check_causes(index, campaign, &diagnoses, violations));
+    for campaign in &index.evidence.campaigns {
+        check_causes(index, campaign, &diagnoses, violations);
+        let trial_count =
+            list_rechecks(index, campaign.id).filter_map(|recheck| recheck["trial_count"].as_u64()).sum::<u64>();
+        let max_count = campaign.seeds.clone().take(MAX_RECHECK_TRIAL_COUNT).count() as u64;
+        violations.check_promise(Promise::DiagnosisShare, trial_count <= max_count, || {
+            format!("the rechecks of campaign {} have {trial_count} trials, expected at most {max_count}", campaign.id)
+        });
+    }
+    let earlier_rechecks = diagnoses.iter().flat_map(|diagnosis| list_items(&diagnosis["earlier_builds"]));
+    for recheck in index.evidence.rechecks.iter().chain(earlier_rechecks) {
+        let has_list = index.evidence.trial_lists.iter().any(|list| is_result_of_list(recheck, list));
+        let is_valid = recheck["is_complete"] == true && (has_list || !index.get_calls("/api/prune").is_empty());
+        violations.check_promise(Promise::Diagnosis, is_valid, || {
+            format!("no list has the results of the recheck {recheck}")
+        });
+    }
+}
+
+fn list_rechecks<'a>(index: &'a Index, campaign_id: i64) -> impl Iterator<Item = &'a Value> {
+    index.evidence.rechecks.iter().filter(move |recheck| recheck["campaign"]["campaign_id"] == campaign_id)
+}
+
+fn is_result_of_list(recheck: &Value, list: &Campaign) -> bool {
+    let get_count = |field: &str| recheck[field].as_u64().unwrap_or(0) as usize;
+    let failure_count = list.verdicts.iter().filter(|verdict| verdict.is_failure()).count();
+    list.spec["build_id"] == recheck["campaign"]["build_id"]
+        && [list.seeds.clone().count(), list.verdicts.len()] == ["trial_count", "run_count"].map(get_count)
+        && failure_count == get_count("failure_count") + get_count("other_failure_count")
+        && get_count("pass_count") <= list.verdicts.len() - failure_count
 }
 
 fn get_campaign_id(diagnosis: &Value) -> Option<i64> {
@@ -73,10 +103,11 @@ fn is_redundant(index: &Index, earlier: &Value, later: &Value) -> bool {
             (index.get_result_set(job.result_set_id).grants.first(), index.get_submissions(later_id).first());
         grant.zip(submission).is_some_and(|(grant, (request, _))| grant.response_index < request.index)
     };
-    earlier_id == later_id
-        || (earlier["is_open"] == true
-            && earlier["state"] == "complete"
-            && list_jobs(index, earlier).exactly_one().is_ok_and(was_open))
+    let has_missed_cause = list_rechecks(index, later_id).any(|recheck| {
+        recheck["diagnosis_id"] == earlier["id"] && recheck["is_complete"] == true && recheck["pass_count"] != 0
+    });
+    let is_open = earlier["is_open"] == true && earlier["state"] == "complete" && !has_missed_cause;
+    earlier_id == later_id || (is_open && list_jobs(index, earlier).exactly_one().is_ok_and(was_open))
 }
 
 /// `Completeness` checks the end of each job.

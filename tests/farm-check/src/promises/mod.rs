@@ -127,7 +127,7 @@ pub fn find_violations(evidence: &Evidence) -> anyhow::Result<Vec<Violation>> {
     isolation::check_worker_names(index, &mut violations);
     clients::check_clients(index, &mut violations);
     storage::check_objects(index, &mut violations);
-    storage::check_removals(evidence, &mut violations);
+    storage::check_removals(index, &mut violations);
     Ok(violations.0)
 }
 

@@ -1,5 +1,6 @@
 //! Builds and bundles: saved before they are named, and unchanged afterwards.
 
+use super::trials::MAX_ATTEMPT_COUNT;
 use super::{Promise, Violations};
 use crate::index::{Acceptance, Index};
 use crate::{Call, Evidence, Name, Summary};
@@ -118,7 +119,8 @@ fn check_build(evidence: &Evidence, spec: &Value, violations: &mut Violations) {
     });
 }
 
-pub(super) fn check_removals(evidence: &Evidence, violations: &mut Violations) {
+pub(super) fn check_removals(index: &Index, violations: &mut Violations) {
+    let evidence = index.evidence;
     let requests = evidence.history.calls.iter().map(|call| &call.request);
     let requests = requests.filter(|request| request.target == "/api/prune").collect_vec();
     for campaign in evidence.campaigns.iter().filter(|campaign| campaign.is_removed) {
@@ -131,9 +133,16 @@ pub(super) fn check_removals(evidence: &Evidence, violations: &mut Violations) {
         });
     }
     let includes_failures = requests.iter().any(|request| request.body["keeps_failures"] == false);
-    for (id, diagnosis) in &evidence.diagnoses {
-        violations.check_promise(Promise::Retention, diagnosis.is_some() || includes_failures, || {
-            format!("diagnosis {id} is missing, and no request pruned failures")
+    for (&id, _) in evidence.diagnoses.iter().filter(|(_, diagnosis)| diagnosis.is_none()) {
+        let mut updates = index.get_calls(&format!("/api/diagnoses/{id}/findings")).iter();
+        // The prune has also deleted its job, so that can be any with five leases.
+        let can_have_ended = updates.any(|call| call.request.body["is_complete"] == true)
+            || !index.get_cancellations(id).is_empty()
+            || index.result_sets.values().any(|set| {
+                set.grants.iter().filter(|grant| grant.lease.options.shard_count == 0).count() >= MAX_ATTEMPT_COUNT
+            });
+        violations.check_promise(Promise::Retention, includes_failures && can_have_ended, || {
+            format!("diagnosis {id} is missing, although it was active or no request pruned failures")
         });
     }
 }

@@ -9,7 +9,7 @@ use serde_json::Value;
 use std::collections::{HashMap, HashSet};
 
 /// The failed attempts and lost leases after which a seed is abandoned.
-const MAX_ATTEMPT_COUNT: usize = 5;
+pub(super) const MAX_ATTEMPT_COUNT: usize = 5;
 
 pub(super) fn check_lists(index: &Index, violations: &mut Violations) -> anyhow::Result<()> {
     let evidence = index.evidence;

@@ -60,10 +60,11 @@ fn parse_mismatch_bundle(stderr: &str) -> &str {
     text.split_once("relaysim replay ").expect(stderr).1.lines().next().unwrap().trim_matches('\'')
 }
 
-/// Returns the bundle of seed 1, whose verdict must be `nondeterminism`, or else a pass with a mismatch.
-fn find_nondeterminism_bundle(output: &CommandOutput) -> String {
+/// Returns the bundle of seed 1, whose verdict must be a pass with a mismatch, or `nondeterminism`.
+fn find_nondeterminism_bundle(output: &CommandOutput, expected_status: &str) -> String {
     let verdict = output.parse_verdicts().into_iter().find(|verdict| verdict["seed"] == 1).unwrap();
-    if verdict["status"] == "passed" {
+    assert_eq!(verdict["status"], expected_status);
+    if expected_status == "passed" {
         return parse_mismatch_bundle(&output.stderr).to_owned();
     }
     assert_eq!(verdict["kind"], "nondeterminism");
@@ -85,7 +86,8 @@ fn interruption_of_the_search_for_a_divergence_keeps_the_mismatch() {
 
 #[test]
 fn failure_before_an_interruption_contradicts_the_pass_of_a_wider_or_stricter_command() {
-    for options in [["--seeds=1..3", "--verify=0%"], ["--seeds=1", "--verify=all"]] {
+    // The wider command shares the result set of the failure. The stricter one has its own, whose passes decide the seed.
+    for (options, status) in [(["--seeds=1..3", "--verify=0%"], "failed"), (["--seeds=1", "--verify=all"], "passed")] {
         let farm = Farm::new(0);
         let start_campaign =
             |options| farm.start_local_campaign("0) mode=fail ;; 1) wait_for never", [&OPTIONS, options]);
@@ -95,7 +97,7 @@ fn failure_before_an_interruption_contradicts_the_pass_of_a_wider_or_stricter_co
         client.wait_for_exit().assert_exit_code(4);
         for options in [&options, &["--seeds=1", "--verify=0%"]] {
             let output = start_campaign(options).wait_for_exit().assert_exit_code(3);
-            let replay = farm.run_relaysim(&["replay", &find_nondeterminism_bundle(&output)]);
+            let replay = farm.run_relaysim(&["replay", &find_nondeterminism_bundle(&output, status)]);
             replay.assert_exit_code(3).assert_contains("this execution is unlucky");
         }
         start_campaign(&["--seeds=1", "--fresh"]).wait_for_exit().assert_exit_code(0);
@@ -125,7 +127,8 @@ fn uploaded_failure_counts_although_its_result_never_arrives() {
     worker.wait_for_exit();
     let _worker = farm.start_worker("b", "");
     let output = client.wait_for_exit().assert_exit_code(3).assert_contains("failed on worker é a");
-    farm.run_relaysim(&["replay", &find_nondeterminism_bundle(&output)]).assert_contains("this execution is unlucky");
+    farm.run_relaysim(&["replay", &find_nondeterminism_bundle(&output, "failed")])
+        .assert_contains("this execution is unlucky");
 }
 
 #[test]

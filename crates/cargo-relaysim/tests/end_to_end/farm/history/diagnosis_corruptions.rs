@@ -42,6 +42,15 @@ const CORRUPTIONS: &[Corruption] = &[
         get_diagnosis(evidence)["findings"]["schedule"]["faults"] = json!([{}])
     }),
     (Retention, "diagnosis", |evidence| evidence.diagnoses.values_mut().for_each(|diagnosis| *diagnosis = None)),
+    (Retention, "diagnosis", |evidence| {
+        append_prune(evidence);
+        evidence.history.calls.retain(|call| call.request.body["is_complete"] != true);
+        list_leases(evidence).for_each(|lease| lease.options.shard_count = 1);
+    }),
+    (Diagnosis, "no list has the results", |evidence| append_recheck(evidence)["is_complete"] = false.into()),
+    (Diagnosis, "no list has the results", |evidence| append_recheck(evidence)["pass_count"] = 100_000.into()),
+    (Diagnosis, "no list has the results", |evidence| append_recheck(evidence)["other_failure_count"] = 100_000.into()),
+    (DiagnosisShare, "the rechecks of", |evidence| append_recheck(evidence)["trial_count"] = 201.into()),
     (SaveOrder, ".bundle", |evidence| {
         let prefix = format!("/bundles/failures/{}/", get_diagnosis(evidence)["id"]);
         delay_uploads(evidence, &prefix);
@@ -75,6 +84,14 @@ const CORRUPTIONS: &[Corruption] = &[
     (DiagnosisShare, "a second diagnosis", append_concurrent_jobs),
 ];
 
+/// The controls of some corruptions. None may give its violation.
+const VALID_EDITS: &[Corruption] = &[
+    (Retention, "", append_prune),
+    (Diagnosis, "", |evidence| _ = append_recheck(evidence)),
+    (DiagnosisShare, "", |evidence| append_recheck(evidence)["trial_count"] = 200.into()),
+    (DiagnosisShare, "", |evidence| append_concurrent_trials(evidence, 1)),
+];
+
 pub fn assert_corruptions_are_detected(original: &Evidence) {
     let has_violation = |(promise, text, edit_evidence): &Corruption| {
         let mut evidence = original.clone();
@@ -82,9 +99,10 @@ pub fn assert_corruptions_are_detected(original: &Evidence) {
         let violations = find_violations(&evidence).unwrap();
         violations.iter().any(|violation| violation.promise == *promise && violation.message.contains(text))
     };
-    let indexes = Vec::from_iter((0..CORRUPTIONS.len()).filter(|index| !has_violation(&CORRUPTIONS[*index])));
-    assert!(indexes.is_empty(), "the corruptions with these indexes are undetected: {indexes:?}");
-    assert!(!has_violation(&(DiagnosisShare, "", |evidence| append_concurrent_trials(evidence, 1))));
+    let indexes = [(CORRUPTIONS, true), (VALID_EDITS, false)].map(|(edits, expects_violation)| {
+        Vec::from_iter((0..edits.len()).filter(|index| has_violation(&edits[*index]) != expects_violation))
+    });
+    assert!(indexes.iter().all(Vec::is_empty), "undetected corruptions, and rejected valid edits: {indexes:?}");
 }
 
 fn get_diagnosis(evidence: &mut Evidence) -> &mut Value {
@@ -133,4 +151,21 @@ fn append_concurrent_jobs(evidence: &mut Evidence) {
     let [id, _] = [(); 2].map(|()| append_list_lease(evidence, true));
     evidence.history.exchanges.last_mut().unwrap().request.body.held_leases.push(HeldLease { id });
     append_result(evidence, WORKER, (id, 0), create_error());
+}
+
+/// Appends a prune of failures, which deletes every diagnosis.
+fn append_prune(evidence: &mut Evidence) {
+    append_call(evidence, "POST /api/prune", (json!({ "keeps_failures": false }), Value::Null));
+    evidence.diagnoses.values_mut().for_each(|diagnosis| *diagnosis = None);
+}
+
+/// Gives the first campaign a recheck with the results of [`get_list`].
+fn append_recheck(evidence: &mut Evidence) -> &mut Value {
+    let Campaign { spec, seeds, verdicts, .. } = get_list(evidence, false).clone();
+    let failure_count = verdicts.iter().filter(|verdict| verdict.outcome.summary.failure.is_some()).count();
+    evidence.rechecks.push_mut(json!({
+        "campaign": { "campaign_id": evidence.campaigns[0].id, "build_id": spec["build_id"] },
+        "is_complete": true, "trial_count": seeds.count(), "run_count": verdicts.len(),
+        "failure_count": failure_count, "pass_count": verdicts.len() - failure_count,
+    }))
 }
