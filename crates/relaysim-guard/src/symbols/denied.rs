@@ -39,8 +39,13 @@ macro_rules! deny_functions {
             deny_function(Escape::$escape, ErrorResult::$result, stringify!($name), concat!(stringify!($name), "()"))
         }
         // The code under test can define the name too. Link-time optimization rejects a second function, but lets one
-        // replace an alias.
-        std::arch::global_asm!(concat!(".globl ", stringify!($name), "\n.set ", stringify!($name), ", {}"), sym $name);
+        // replace an alias. It also warns if a global alias has the name of std's weak reference.
+        std::arch::global_asm!(
+            concat!(".ifc ", stringify!($name), ",pidfd_spawnp\n.weak ", stringify!($name)),
+            concat!(".else\n.globl ", stringify!($name), "\n.endif"),
+            concat!(".set ", stringify!($name), ", {}"),
+            sym $name
+        );
     )+)+};
 }
 
