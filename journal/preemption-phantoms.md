@@ -105,10 +105,11 @@ tutorial, `relay-chain` and `deployed-relay` were also compared before the fixes
 | New: a dependency's lock that loops on `fetch_or` | 12, `hang` | The same |
 | A loop on `is_finished` of a task; of a thread | 12 each, `hang` | A spin hint |
 | A client's loop on its own atomic | 2, `hang` | While a thread is preempted, the test's code has countdowns that stay 0, and its sites count like those of a dependency |
+| Found by an independent test: a loop on `libc::pthread_mutex_trylock` or `pthread_rwlock_trywrlock` | 12, `hang` | The `libc` crate's five non-blocking locks give a spin hint when they fail. Callers in C do not, because the guard could reach glibc's own functions only by private names |
 | An adaptive pthread mutex | 12, `real_clock` | glibc takes the jitter of its backoff from `rdtsc`. The build replaces that instruction in the two functions that have it, and the guard returns 0 in a shared glibc |
 | A mutex with priority inheritance; one that is also robust, with timeouts | 12 each, `real_syscall` | The guard emulates the four futex operations on the word that holds the owner's ID |
 
-Each passes 40 seeds of an unoptimized static build, and 200 of an optimized dynamic one. The two with priority inheritance had already failed at `pthread_mutex_init`, where glibc tests the kernel's support.
+Each passes 40 seeds of an unoptimized static build. All but the loop on `trylock` also ran 200 of an optimized dynamic one, and passed. The two with priority inheritance had already failed at `pthread_mutex_init`, where glibc tests the kernel's support.
 
 The ordering had been what excluded the simulator's own atomics. The rustc wrapper now starts the paths of its crates, and of `log` and `tracing`, with two slashes. That is the same file for every tool, and as much a constant after inlining
 as the test for a relative path. It replaces the search for `relaysim` in the path of a lock, and the simulator's locks no longer test the flag. With `--release` at full size for 30 s, and both builds on one core of a busy machine, the user time of three seeds changed by
@@ -124,7 +125,7 @@ No mechanism for every loop was found. These were rejected by analysis:
 
 ## Open work
 
-- A loop without a hint on an `Arc`'s count, `OnceLock::get`, std's `try_send`, or a volatile or C load is still a `hang`. A note names the preemption. Such a loop also hangs without any preemption if it runs before the thread for which it waits.
+- A loop without a hint on an `Arc`'s count, `OnceLock::get`, std's `try_send`, a volatile load or plain C code is still a `hang`. A note names the preemption. Such a loop also hangs without any preemption if it runs before the thread for which it waits.
 - A thread that is preempted with a lock of its host, and then needs the test's, deadlocks with one that takes them in the other order: 16 of 16 seeds. Yielding before the test's lock would preempt the test's code instead.
 - A log argument can still wait for a `OnceLock` or a lock of C that a preempted thread holds.
 - On AArch64, a wait in C stays `unsupported`. The stub's variant for builds with AVX has not run.

@@ -109,3 +109,28 @@ mod relaysim {
         ) -> c_int;
     }
 }
+
+// A loop on one of these may wait for a preempted thread, so each failure is a spin hint.
+macro_rules! define_non_blocking_locks {
+    ($($name:ident($lock_type:ident);)*) => {$(
+        #[inline]
+        pub unsafe extern "C" fn $name(lock: *mut $lock_type) -> c_int {
+            unsafe extern "C" {
+                fn $name(lock: *mut $lock_type) -> c_int;
+            }
+            let result = unsafe { $name(lock) };
+            if result != 0 {
+                ::core::hint::spin_loop();
+            }
+            result
+        }
+    )*};
+}
+
+define_non_blocking_locks! {
+    pthread_mutex_trylock(pthread_mutex_t);
+    pthread_rwlock_tryrdlock(pthread_rwlock_t);
+    pthread_rwlock_trywrlock(pthread_rwlock_t);
+    pthread_spin_trylock(pthread_spinlock_t);
+    sem_trywait(sem_t);
+}

@@ -233,6 +233,22 @@ fn spin_lock_of_c_passes(sim: &mut Sim) {
 }
 
 #[relaysim::test]
+fn loop_of_try_lock_of_c_passes(sim: &mut Sim) {
+    unsafe extern "C" fn lock_mutex(mutex: *mut libc::pthread_mutex_t) -> i32 {
+        while unsafe { libc::pthread_mutex_trylock(mutex) } != 0 {}
+        0
+    }
+    unsafe extern "C" fn lock_for_writing(lock: *mut libc::pthread_rwlock_t) -> i32 {
+        while unsafe { libc::pthread_rwlock_trywrlock(lock) } != 0 {}
+        0
+    }
+    add_spinning_tasks(sim, |[mutex, lock]: &[NativeLock; 2]| {
+        mutex.hold_lock(lock_mutex, libc::pthread_mutex_unlock);
+        lock.hold_lock(lock_for_writing, libc::pthread_rwlock_unlock);
+    });
+}
+
+#[relaysim::test]
 fn callback_of_pthread_once_passes(sim: &mut Sim) {
     extern "C" fn initialize() {
         reach_points();
