@@ -8,6 +8,8 @@ use crate::protocol::{AttemptError, Coordinator, ExchangeResponse, TaskId, Worke
 use crate::{CampaignError, CampaignId, ResultSetId};
 use attempt::{Attempt, AttemptContext, BuildEvent, ResultSetCache};
 use bundle_cache::BundleCache;
+use futures_util::future::{BoxFuture, FutureExt};
+use futures_util::stream::{FuturesUnordered, ReadyChunks, StreamExt};
 use relaysim_runner::verdict_policy::{compute_default_run_timeout, extend_run_timeout};
 use relaysim_runner::{RunTimeout, RunnerCommand};
 use relaysim_scheduler::{Task, TaskResult, WorkerState, format_unique_name};
@@ -23,6 +25,10 @@ use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 const MAX_CACHED_RESULT_SET_COUNT: usize = 64;
+
+type AttemptResult = (TaskId, TaskResult);
+/// The attempts of one core. They share a task, because waking a task for each can cost more than processing its pass.
+type AttemptGroup = ReadyChunks<FuturesUnordered<BoxFuture<'static, AttemptResult>>>;
 
 /// The settings of a [`Worker`]. None of them changes a trace hash.
 #[derive(Clone, Debug)]
@@ -50,7 +56,8 @@ pub struct Worker<C> {
     result_sets: BTreeMap<(ResultSetId, String), Arc<ResultSetCache>>,
     default_run_timeouts: Vec<(ResultSetId, Duration)>,
     running_attempts: HashMap<TaskId, Arc<Attempt<C>>>,
-    results: JoinSet<(TaskId, TaskResult)>,
+    /// The next results of each group, and its other attempts.
+    results: JoinSet<(Option<Vec<AttemptResult>>, AttemptGroup)>,
     build_events: mpsc::UnboundedReceiver<(TaskId, BuildEvent)>,
     consecutive_failure_count: usize,
     last_error: String,
@@ -193,13 +200,16 @@ impl<C: Coordinator> Worker<C> {
         while let Some(task) = self.state.take_task(self.get_time()) {
             let later_tasks = if C::CHAINS_RUNS { self.state.take_chained_tasks(&task) } else { Vec::new() };
             let chain = (!later_tasks.is_empty()).then(|| RunChain::new(self.context.execution_permits.clone()));
-            for task in std::iter::once(task).chain(later_tasks) {
-                self.start_attempt(task, chain.clone());
-            }
+            let (attempt_count, tasks) = (1 + later_tasks.len(), std::iter::once(task).chain(later_tasks));
+            let attempts = FuturesUnordered::from_iter(tasks.map(|task| {
+                let attempt = self.create_attempt(task, chain.clone());
+                async move { (attempt.task.id, attempt.compute_result().await) }.boxed()
+            }));
+            self.results.spawn(attempts.ready_chunks(attempt_count).into_future());
         }
     }
 
-    fn start_attempt(&mut self, task: Task, chain: Option<Arc<RunChain>>) {
+    fn create_attempt(&mut self, task: Task, chain: Option<Arc<RunChain>>) -> Arc<Attempt<C>> {
         let key = (task.id.lease_id.result_set_id, task.lease.options.spec_digest.clone());
         let options = &self.context.options;
         let attempt = Arc::new(Attempt {
@@ -217,10 +227,10 @@ impl<C: Coordinator> Worker<C> {
             self.result_sets.pop_first();
         }
         self.running_attempts.insert(attempt.task.id, attempt.clone());
-        self.results.spawn(async move { (attempt.task.id, attempt.compute_result().await) });
+        attempt
     }
 
-    /// Waits for the end of an attempt or for an event of its build, and records that.
+    /// Waits for the end of some attempts or for an event of its build, and records that.
     async fn handle_event(&mut self) {
         tokio::select! {
             biased;
@@ -229,7 +239,12 @@ impl<C: Coordinator> Worker<C> {
                 BuildEvent::Fetched => self.state.mark_started(id, self.start_time.elapsed()),
             },
             Some(joined) = self.results.join_next() => match joined {
-                Ok((id, result)) => self.record_result(id, result),
+                Ok((results, group)) => {
+                    if !group.get_ref().is_empty() {
+                        self.results.spawn(group.into_future());
+                    }
+                    results.into_iter().flatten().for_each(|(id, result)| self.record_result(id, result));
+                }
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
                 // The runtime is shutting down, and drops this task next.
                 Err(_) => std::future::pending().await,
