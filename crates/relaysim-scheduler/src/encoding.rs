@@ -5,6 +5,7 @@ use serde::de::DeserializeOwned;
 use std::cell::RefCell;
 use std::io::Read;
 use zstd::bulk::Compressor;
+use zstd::zstd_safe::{DCtx, ResetDirective};
 
 /// The limit on the decompressed size of a record.
 const MAX_RECORD_BYTES: u64 = 4 << 30;
@@ -36,8 +37,14 @@ pub(crate) fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
 }
 
 pub(crate) fn decompress_bytes(compressed: &[u8]) -> Result<Vec<u8>, DecodeError> {
+    // A new context executes `cpuid`, which in a virtual machine takes longer than decoding a verdict.
+    thread_local!(static CONTEXT: RefCell<DCtx<'static>> = RefCell::default());
     let mut bytes = Vec::new();
-    zstd::Decoder::with_buffer(compressed)?.take(MAX_RECORD_BYTES).read_to_end(&mut bytes)?;
+    CONTEXT.with_borrow_mut(|context| {
+        // The previous record can have ended within a frame.
+        context.reset(ResetDirective::SessionOnly).expect("a session can always be reset");
+        zstd::Decoder::with_context(compressed, context).take(MAX_RECORD_BYTES).read_to_end(&mut bytes)
+    })?;
     Ok(bytes)
 }
 
@@ -82,5 +89,19 @@ pub mod base64_text {
     /// For `#[serde(with)]`.
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
         BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn truncated_record_does_not_affect_the_next_one() {
+        let bytes = encode_record(&"text".repeat(100));
+        for length in 1..bytes.len() {
+            decode_record::<String>(&bytes[..length]).unwrap_err();
+            assert_eq!(decode_record::<String>(&bytes).unwrap(), "text".repeat(100));
+        }
     }
 }
