@@ -197,10 +197,11 @@ impl<'a> SupervisedChild<'a> {
             Some(PollFd::new(&self.group.stdout, PollFlags::IN)),
             self.group.child.stderr.as_ref().map(|pipe| PollFd::new(pipe, PollFlags::IN)),
         ];
-        let mut open_pipes: Vec<_> = pipes.iter().flatten().cloned().collect();
-        rustix::io::retry_on_intr(|| poll(&mut open_pipes, Some(&CANCELLATION_POLL_INTERVAL)))?;
-        let mut readiness = open_pipes.iter().map(|pipe| !pipe.revents().is_empty());
-        Ok(pipes.map(|pipe| pipe.is_some() && readiness.next() == Some(true)))
+        // An allocation here would cost 2% of the CLI's time per short seed. A repeated pipe has no effect.
+        let is_open = pipes.each_ref().map(Option::is_some);
+        let mut pipes = pipes.map(|pipe| pipe.unwrap_or_else(|| PollFd::new(&self.group.stdout, PollFlags::IN)));
+        rustix::io::retry_on_intr(|| poll(&mut pipes, Some(&CANCELLATION_POLL_INTERVAL)))?;
+        Ok(std::array::from_fn(|index| is_open[index] && !pipes[index].revents().is_empty()))
     }
 
     fn write_input(&mut self) -> io::Result<()> {
