@@ -8,7 +8,7 @@ use relaysim_campaign::{CampaignError, CampaignSpec, TrialRequest, format_error}
 use relaysim_debug::{BundleLoader, DebugError, ResultHandler, TrialExecutor, TrialList, TrialResult, TrialTarget};
 use relaysim_farm::{FarmClient, TrialResults, Url};
 use relaysim_format::{BuildId, Bundle, Verdict};
-use relaysim_runner::Cancellation;
+use relaysim_runner::{AttemptError, Cancellation};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -69,7 +69,7 @@ impl FarmTrialExecutor {
             let poll = async { tokio::time::timeout(TrialList::POLL_INTERVAL, &mut operation).await };
             if let Ok(result) = self.runtime.block_on(poll) {
                 let result = result.ok_or_else(|| DebugError::Farm("a signal has cancelled them".into()))?;
-                return result.map(Some).map_err(|error| DebugError::Farm(format_error(&error)));
+                return result.map(Some).map_err(|error| convert_error(&error));
             }
         }
         Ok(None)
@@ -122,6 +122,15 @@ impl FarmTrialExecutor {
         }
         Ok(())
     }
+}
+
+/// A worker reports its error as text. An analysis has a fallback for a build without branches, so it needs that error's type.
+fn convert_error(error: &CampaignError) -> DebugError {
+    let message = format_error(error);
+    if message.ends_with(&AttemptError::UnsupportedBranch.to_string()) {
+        return AttemptError::UnsupportedBranch.into();
+    }
+    DebugError::Farm(message)
 }
 
 impl TrialExecutor for FarmTrialExecutor {

@@ -20,7 +20,7 @@ fn shrink_on_a_farm_with_a_lost_worker_has_the_local_result() {
     let shrink = Process::spawn(&mut farm.create_command(&["shrink", url, "--output=farm.toml", &farm_option]));
     wait_until(|| farm.get_path("started").exists());
     drop(lost_worker);
-    let _workers = ["b", "c"].map(|name| farm.start_worker(name, "echo $seed >> seeds"));
+    let workers = ["b", "c"].map(|name| farm.start_worker(name, "echo $seed >> seeds"));
     let outputs = [shrink.wait_for_exit(), farm.run_relaysim(&["shrink", url, "--output=local.toml", "--jobs=2"])];
 
     let [farm_rate, local_rate] = outputs.map(|output| {
@@ -42,6 +42,12 @@ fn shrink_on_a_farm_with_a_lost_worker_has_the_local_result() {
     assert!(farm_curve.contains("| 2 of 2"), "{farm_curve}");
     assert_eq!(farm_curve, local_curve);
     assert_eq!(farm.list_campaigns(), campaigns);
+
+    // The runner gives a branch request an unknown tag, which it is for a build of the first release.
+    drop(workers);
+    let _worker = farm.start_worker("d", r"LC_ALL=C sed -i '2s/^\x11/\x7f/' request-$$");
+    let output = farm.run_relaysim(&["explain", url, "--causality", "--format=json", &farm_option]).assert_exit_code(0);
+    assert_eq!(serde_json::from_str::<Value>(&output.stdout).unwrap()["redraws"], false);
 }
 
 /// Writes the builds `0` to `3`, which have those revisions.
