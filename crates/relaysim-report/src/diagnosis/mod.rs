@@ -23,6 +23,9 @@ pub struct DiagnosisSubject {
     pub build_id: BuildId,
     /// The campaign that had the failure. `None` for an uploaded bundle.
     pub campaign: Option<CampaignReference>,
+    /// The earlier campaign since which the cause has been unresolved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unresolved_since: Option<CampaignReference>,
     /// The cause of the failure.
     pub cause: CauseKey,
     /// The seed that failed.

@@ -169,6 +169,13 @@ impl Diagnosis {
             match recheck.compute_result() {
                 RecheckResult::Present => oldest_failing_campaign = &recheck.campaign,
                 RecheckResult::Absent => {
+                    let start = self.subject.unresolved_since.as_ref();
+                    if let Some(start) = start.filter(|start| start.campaign_id <= recheck.campaign.campaign_id) {
+                        return describe_unknown(&format!(
+                            "the cause is unresolved since {start}, but this schedule passes in {}",
+                            recheck.campaign
+                        ));
+                    }
                     return format!("the cause appeared between {} and {oldest_failing_campaign}", recheck.campaign);
                 }
                 RecheckResult::Inconclusive => {}

@@ -121,6 +121,12 @@ impl TestHistory {
             .any(|other| other.trend.resolved_in.as_ref().is_some_and(|campaign| campaign.campaign_id > campaign_id))
     }
 
+    /// Returns the campaign since which `cause` has been unresolved, or `None` if it is new or resolved.
+    pub fn find_unresolved_start(&self, cause: &CauseKey) -> Option<&CampaignReference> {
+        let causes = self.causes.iter().filter(|other| other.cause.matches_cause(cause));
+        causes.filter_map(|other| other.trend.find_unresolved_start()).min_by_key(|campaign| campaign.campaign_id)
+    }
+
     /// Returns whether the schedule of a diagnosis has passed on a build on which a seed had its cause.
     pub fn has_false_negative(&self, diagnosis_id: i64) -> bool {
         let mut rechecks = self.causes.iter().filter_map(|cause| cause.trend.false_negative_recheck.as_ref());

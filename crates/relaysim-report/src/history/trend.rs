@@ -178,6 +178,15 @@ impl CauseTrend {
         })
     }
 
+    /// Returns the campaign in which the cause first occurred or last returned, unless it is resolved.
+    pub(super) fn find_unresolved_start(&self) -> Option<&CampaignReference> {
+        let Some(resolved_in) = &self.resolved_in else { return self.first_seen.as_ref() };
+        let mut rates = self.rates.iter().filter(|rate| rate.campaign.campaign_id > resolved_in.campaign_id);
+        // It can have returned in a recheck only.
+        let rate = rates.find(|rate| rate.seed_count > 0).or(self.rates.last());
+        rate.filter(|_| self.status != CauseStatus::Resolved).map(|rate| &rate.campaign)
+    }
+
     /// Returns whether the last campaign resolved this absent cause, or could have.
     pub(crate) fn is_current(&self) -> bool {
         let (Some(last_seen), Some(CauseRate { campaign, .. })) = (&self.last_seen, self.rates.last()) else {

@@ -144,6 +144,19 @@ fn night_diagnoses_three_bugs_and_the_next_resolves_the_fixed_one() {
 }
 
 #[test]
+fn passes_of_a_schedule_on_a_build_with_the_cause_give_no_regression_range() {
+    let farm = Farm::with_planted_bugs(1);
+    let _coordinator = farm.start_server(0, &["coordinator"]);
+    let _worker = farm.start_restricted_worker("a");
+    let (report, _) = farm.run_night(0, &["--seeds=200", "--no-diagnosis"]);
+    let (_, causes) = farm.run_night(1, &["--seeds=10", "--wait-for-diagnosis"]);
+    let range = causes[EDGE]["diagnosis"]["regression_range"].as_str().unwrap();
+    let build = &report["build_id"].as_str().unwrap()[..12];
+    let reason = format!("the cause is unresolved since build {build}, but this schedule passes in build {build}");
+    assert_eq!(range, format!("the build that introduced the cause is unknown: {reason}"));
+}
+
+#[test]
 #[ignore = "needs PostgreSQL, SeaweedFS"]
 fn diagnosis_survives_the_loss_of_its_client_its_worker_and_a_coordinator() {
     let mut farm = Farm::with_planted_bugs(2);

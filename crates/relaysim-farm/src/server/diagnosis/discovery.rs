@@ -1,6 +1,6 @@
 //! Finds the causes that need a diagnosis. Every coordinator does this, and the ledger keeps each diagnosis unique.
 
-use super::create_diagnosis;
+use super::{FailureOrigin, create_diagnosis};
 use crate::server::ServerState;
 use relaysim_campaign::{CampaignError, CampaignId, Ledger, VerdictCursor, VerdictSelection, format_error};
 use relaysim_report::{CauseKey, Diagnosis, DiagnosisState, RecheckResult};
@@ -144,7 +144,11 @@ impl Examination {
             if let Some((_, key)) = &cause.quickest_failure
                 && (has_own || (!has_other && diagnosis_count < Ledger::MAX_DIAGNOSIS_COUNT))
             {
-                let origin = (history.context.to_reference(build_id), cause.key.clone());
+                let origin = FailureOrigin {
+                    campaign: history.context.to_reference(build_id),
+                    unresolved_since: history.earlier_campaigns.find_unresolved_start(&cause.key).cloned(),
+                    cause: cause.key.clone(),
+                };
                 let bytes = state.store.load_object(key).await?.unwrap_or_default();
                 match create_diagnosis(state, bytes.into(), Some(origin)).await {
                     Err(CampaignError::InvalidInput(error)) => tracing::warn!("cannot diagnose {key}: {error}"),

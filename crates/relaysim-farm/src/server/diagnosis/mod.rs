@@ -49,23 +49,32 @@ pub(super) async fn upload_failure(state: State, body: Bytes) -> JsonResult<Diag
     Ok(Json(id.expect("only a campaign has a limit on its diagnoses")))
 }
 
-/// Starts the diagnosis of the failure with the bundle `bytes`, unless it exists. `origin` has its campaign, and its cause there.
+/// The fields of a [`DiagnosisSubject`] that only the failure of a campaign has.
+struct FailureOrigin {
+    campaign: CampaignReference,
+    unresolved_since: Option<CampaignReference>,
+    cause: CauseKey,
+}
+
+/// Starts the diagnosis of the failure with the bundle `bytes`, unless it exists.
 async fn create_diagnosis(
     state: &ServerState,
     bytes: Bytes,
-    origin: Option<(CampaignReference, CauseKey)>,
+    origin: Option<FailureOrigin>,
 ) -> Result<Option<DiagnosisId>, CampaignError> {
     let copy = bytes.clone();
     let bundle = tokio::task::spawn_blocking(move || Bundle::decode(&copy)).await?;
     let bundle = bundle.map_err(|error| CampaignError::InvalidInput(error.to_string()))?;
     let divergence = bundle.divergent_summary.as_ref().map(|_| Failure::new(FailureKind::Nondeterminism, ""));
     let own_cause = divergence.as_ref().or(bundle.summary.get_failure()).map(CauseKey::from_failure);
-    let (campaign, cause) = origin.unzip();
+    let unresolved_since = origin.as_ref().and_then(|origin| origin.unresolved_since.clone());
+    let (campaign, cause) = origin.map(|origin| (origin.campaign, origin.cause)).unzip();
     let subject = &DiagnosisSubject {
         test: bundle.spec.test.clone(),
         target: bundle.description.as_ref().map(|description| description.target.to_string()),
         build_id: bundle.build_id,
         campaign,
+        unresolved_since,
         cause: cause
             .or(own_cause)
             .ok_or_else(|| CampaignError::InvalidInput("the bundle records no failure".into()))?,
