@@ -5,9 +5,11 @@
 //!
 //! Invariant: between instants, a slot with timers has a pending deadline check at or before the earliest of them.
 
+use super::run_queue::MIN_PREFETCHED_HOST_COUNT;
 use super::{Executor, IncarnationId};
 use crate::task_key::TaskKey;
 use crate::timeline::{EntryHandle, Event, Timeline, TimerTarget};
+use relaysim_model::HostId;
 use relaysim_prefetch::prefetch_slot;
 use std::hint::select_unpredictable;
 
@@ -104,7 +106,7 @@ impl Executor {
     }
 
     /// Expires the due timers of the slots in `due_deadline_checks`.
-    pub(crate) fn expire_deadlines(&mut self, timeline: &mut Timeline) {
+    pub(crate) fn expire_deadlines(&mut self, timeline: &mut Timeline, prefetch_host: impl Fn(HostId)) {
         let current_tick = timeline.clock.get_current_tick() as u32;
         for position in 0..self.due_deadline_checks.len() {
             if let Some(&later_index) = self.due_deadline_checks.get(position + PREFETCH_DISTANCE) {
@@ -120,6 +122,9 @@ impl Executor {
             (0..due_count).for_each(|_| self.due_deadlines.push(u64::from(slot.number) << 32 | u64::from(slot_index)));
         }
         // A check can stem from an earlier task of its slot, so the order of the checks depends on other hosts.
+        if self.run_queue.host_count >= MIN_PREFETCHED_HOST_COUNT {
+            self.prefetch_due_hosts(timeline, prefetch_host);
+        }
         self.due_deadlines.sort_unstable();
         for position in 0..self.due_deadlines.len() {
             let slot_index = self.due_deadlines[position] as u32;
@@ -127,6 +132,16 @@ impl Executor {
             self.expire_timer(timeline, TimerTarget::Task(task));
         }
         self.due_deadlines.clear();
+    }
+
+    /// The cache misses of different hosts overlap only in a tight loop.
+    #[inline(never)]
+    fn prefetch_due_hosts(&self, timeline: &Timeline, prefetch_host: impl Fn(HostId)) {
+        for &deadline in &self.due_deadlines {
+            let host = self.get_incarnation(self.slots[deadline as u32 as usize].owner).host;
+            timeline.trace.prefetch_chain(host);
+            prefetch_host(host);
+        }
     }
 
     /// Called after the instant's tasks have run, because they usually add the timer that expires next.

@@ -239,7 +239,7 @@ pub(crate) mod tests {
         timeline.clock.advance_to_tick(7);
         let Some(Event::DeadlineCheck(slot_index)) = timeline.events.pop_due() else { panic!("no check is due") };
         executor.record_due_deadline_check(slot_index);
-        executor.expire_deadlines(timeline);
+        executor.expire_deadlines(timeline, |_| {});
         assert_eq!(list_polls(timeline, executor), [first]);
 
         assert!(executor.remove_task(first.0).is_some());

@@ -23,6 +23,8 @@ const TASK_LOOKAHEAD: usize = 6;
 const TURN_LOOKAHEAD: usize = 3;
 /// A turn has at most this many polls per initial task, so that a task can spin until another process has run.
 const TURN_POLLS_PER_TASK: usize = 32;
+/// The records, statics and thread-locals of fewer hosts stay in the L2 cache.
+pub(super) const MIN_PREFETCHED_HOST_COUNT: usize = 512;
 const WOKEN_CAPACITY: usize = 128;
 /// From this batch, the turns of a process have its weight. Of many processes in a livelock, one then reaches the limit of
 /// polls early.
@@ -44,6 +46,10 @@ pub(super) trait TaskTable<T> {
     fn admit_entry(&mut self, entry: T) -> Option<usize>;
     /// Returns a number that is equal for admitted entries that run the same code. No other process may affect it.
     fn get_code_key(&self, entry: T) -> u32;
+    /// Returns the process that probably owns `entry`. It affects only speed.
+    fn guess_process(&self, _entry: T) -> usize {
+        0
+    }
     /// Announces that `entry` will be returned soon.
     fn prefetch_entry(&mut self, entry: T);
     /// Announces each turn, `TURN_LOOKAHEAD` turns early. The end of a batch has no `process`.
@@ -405,6 +411,13 @@ impl<T: Copy + Default> RunQueue<T> {
 
     #[inline(never)]
     fn distribute_woken_entries(table: &mut impl TaskTable<T>) {
+        if table.get_queue().host_count >= MIN_PREFETCHED_HOST_COUNT {
+            for woken_index in 0..table.get_queue().woken_count {
+                let entry = table.get_queue().woken[woken_index % WOKEN_CAPACITY];
+                let process = table.guess_process(entry);
+                prefetch_lines(table.get_queue().processes.as_ptr().wrapping_add(process), 1);
+            }
+        }
         for woken_index in 0..std::mem::take(&mut table.get_queue().woken_count) {
             let entry = table.get_queue().woken[woken_index % WOKEN_CAPACITY];
             let Some(process) = table.admit_entry(entry) else { continue };

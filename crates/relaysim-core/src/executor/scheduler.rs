@@ -96,6 +96,13 @@ impl TaskTable<Runnable> for Executor {
         (!is_queued).then_some(slot.owner.index())
     }
 
+    #[inline(always)]
+    fn guess_process(&self, entry: Runnable) -> usize {
+        let index = self.slots[entry.get_task().index()].owner.index();
+        prefetch_lines(self.incarnations.as_ptr().wrapping_add(index), 1);
+        index
+    }
+
     /// The index of a site would depend on which host spawned first.
     #[inline(always)]
     fn get_code_key(&self, entry: Runnable) -> u32 {

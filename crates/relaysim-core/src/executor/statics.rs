@@ -6,6 +6,7 @@
 
 use super::Executor;
 use super::incarnation::IncarnationId;
+use super::run_queue::MIN_PREFETCHED_HOST_COUNT;
 use crate::task_key::TaskKey;
 use crate::timeline::Timeline;
 use relaysim_model::{HostId, Isolation, ProcessSlot, ThreadSlot};
@@ -15,9 +16,7 @@ use std::any::Any;
 use std::mem::ManuallyDrop;
 use std::rc::Rc;
 
-/// The statics and thread-locals of fewer hosts stay in the L2 cache.
-const MIN_PREFETCHED_HOST_COUNT: usize = 512;
-/// So do those of about this many processes that have just run.
+/// The statics and thread-locals of about this many processes that have just run stay in the L2 cache.
 const RECENT_PROCESS_COUNT: usize = 256;
 
 #[derive(Default)]

@@ -41,14 +41,14 @@ impl Network {
             && packet_count < MIN_LOOKAHEAD_LENGTH
             && (executor.prefetcher.start_batch() || self.udp.is_prefetched() || executor.prefetcher.history.has_flows)
         {
-            self.arrivals.prefetched_tick = self.prefetch_next_ticks(executor, &packets, tick);
+            self.arrivals.prefetched_tick = self.prefetch_next_ticks(timeline, executor, &packets, tick);
         }
         let is_prefetched = tick <= self.arrivals.prefetched_tick;
         let mut remaining = packets.drain(..);
         while remaining.len() > 0 {
             if !is_prefetched {
                 let batch = remaining.as_slice().iter().take(PREDICTION_BATCH_LENGTH);
-                self.prefetch_packet_batch(executor, batch.map(|arrival| &arrival.packet));
+                self.prefetch_packet_batch(timeline, executor, batch.map(|arrival| &arrival.packet));
             }
             for _ in 0..PREDICTION_BATCH_LENGTH {
                 self.advance_tcp_lookahead(executor, tick, packet_count - remaining.len(), remaining.as_slice());
@@ -71,9 +71,20 @@ impl Network {
         }
     }
 
+    #[inline(always)]
+    pub(crate) fn prefetch_interface(&self, host: relaysim_model::HostId) {
+        prefetch_lines(self.hosts.interfaces.as_ptr().wrapping_add(host.0 as usize), 1);
+    }
+
     /// Prefetches for `due_packets` and for the packets of the following ticks. Returns the last of those ticks.
     #[inline(never)]
-    fn prefetch_next_ticks(&self, executor: &mut Executor, due_packets: &[Arrival], current_tick: u64) -> u64 {
+    fn prefetch_next_ticks(
+        &self,
+        timeline: &Timeline,
+        executor: &mut Executor,
+        due_packets: &[Arrival],
+        current_tick: u64,
+    ) -> u64 {
         let (calendar, mut tick) = (&self.arrivals.near_packets, current_tick);
         let mut batch =
             SmallVec::<[_; MAX_LOOKAHEAD_LENGTH]>::from_iter(due_packets.iter().map(|arrival| &arrival.packet));
@@ -85,13 +96,18 @@ impl Network {
             packets.iter().for_each(|arrival| batch.push(&arrival.packet));
             tick = next_tick;
         }
-        self.prefetch_packet_batch(executor, batch.iter().copied());
+        self.prefetch_packet_batch(timeline, executor, batch.iter().copied());
         (0..TASK_PREFETCH_DISTANCE).for_each(|_| executor.prefetch_predicted_task());
         tick
     }
 
     #[inline(always)]
-    fn prefetch_packet_batch<'a>(&self, executor: &mut Executor, packets: impl Iterator<Item = &'a Packet> + Clone) {
+    fn prefetch_packet_batch<'a>(
+        &self,
+        timeline: &Timeline,
+        executor: &mut Executor,
+        packets: impl Iterator<Item = &'a Packet> + Clone,
+    ) {
         packets.clone().for_each(Packet::prefetch_header);
         if executor.prefetcher.history.has_flows {
             packets.clone().for_each(|packet| executor.prefetcher.history.prefetch_record(packet.flow.0));
@@ -107,6 +123,7 @@ impl Network {
             for packet in packets.clone() {
                 self.addresses.prefetch_entry(packet.source_address);
                 self.addresses.prefetch_entry(packet.destination_address);
+                timeline.trace.prefetch_chain(packet.destination_host);
                 prefetch_lines(self.hosts.interfaces.as_ptr().wrapping_add(packet.destination_host.0 as usize), 1);
             }
         }

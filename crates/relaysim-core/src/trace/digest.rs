@@ -124,6 +124,11 @@ impl Digest {
         self.chains.get(host.0 as usize).copied().unwrap_or_default()
     }
 
+    #[inline(always)]
+    pub(super) fn prefetch_chain(&self, host: relaysim_model::HostId) {
+        relaysim_prefetch::prefetch_lines(self.chains.as_ptr().wrapping_add(host.0 as usize), 1);
+    }
+
     pub(super) fn count_addresses(&self) -> usize {
         self.address_hashes.len()
     }

@@ -172,6 +172,11 @@ impl Trace {
         self.digest.get_chain(host)
     }
 
+    #[inline(always)]
+    pub(crate) fn prefetch_chain(&self, host: HostId) {
+        self.digest.prefetch_chain(host);
+    }
+
     /// Makes `host` the one whose chain a trace covers if it ends before the next event.
     pub(crate) fn select_chain(&mut self, host: HostId) {
         self.digest.latest_chain.set(self.digest.get_chain(host));

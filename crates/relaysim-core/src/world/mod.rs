@@ -180,7 +180,7 @@ impl World {
             }
         }
         network.receive_due_packets(timeline, executor);
-        executor.expire_deadlines(timeline);
+        executor.expire_deadlines(timeline, |host| network.prefetch_interface(host));
         executor.update_working_sets(timeline.clock.now_ns());
         self.reset_position();
     }
