@@ -75,8 +75,6 @@ pub trait Isolation: Sync {
     fn switch_thread(&self, thread: ThreadSlot);
     /// Announces the thread that the switch after the next one will probably select. It affects only speed.
     fn prefetch_thread(&self, thread: Option<ThreadSlot>);
-    /// Announces `threads`, which will probably run in this instant. It affects only speed.
-    fn prefetch_pages(&self, threads: &[ThreadSlot]);
     /// Runs the destructors of the current thread's thread-locals. They are code under test.
     fn run_thread_destructors(&self);
     /// Frees `thread`, which must not be the current one. The next call of [`Self::start_thread`] returns it.

@@ -23,8 +23,6 @@ pub struct PointerField {
 #[derive(Debug, PartialEq)]
 pub struct ObjectLayout {
     pub size: usize,
-    /// The offsets of the lines that are in use.
-    pub line_offsets: Vec<u16>,
     pub fields: Vec<PointerField>,
     /// The offset of a field, and a field of its target.
     pub nested_fields: Vec<(u16, PointerField)>,
@@ -89,9 +87,9 @@ impl ObjectPrefetcher {
             }
         };
         match stage {
-            0 => layout.line_offsets.iter().for_each(|&offset| visit(object.start + usize::from(offset))),
+            0 => object.clone().step_by(CACHE_LINE_SIZE).for_each(visit),
             1 => {
-                self.load_lines(layout, object);
+                self.load_lines(object);
                 layout.fields.iter().for_each(|field| visit_target(object.start, field));
             }
             _ => {
@@ -104,9 +102,8 @@ impl ObjectPrefetcher {
 
     /// The processor drops a part of a long burst of prefetches, but no load.
     #[inline(always)]
-    fn load_lines(&self, layout: &ObjectLayout, object: &Range<usize>) {
-        let addresses = layout.line_offsets.iter().map(|&offset| object.start + usize::from(offset));
-        for address in addresses.filter(|address| self.heap.contains(address)) {
+    fn load_lines(&self, object: &Range<usize>) {
+        for address in (object.start.max(self.heap.start)..object.end.min(self.heap.end)).step_by(CACHE_LINE_SIZE) {
             // SAFETY: the word is aligned and lies in `heap`, which the caller of `insert_layout` guaranteed.
             std::hint::black_box(unsafe { load_word(address & !7) });
         }

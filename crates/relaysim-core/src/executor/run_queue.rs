@@ -25,7 +25,7 @@ const TURN_LOOKAHEAD: usize = 3;
 const TURN_POLLS_PER_TASK: usize = 32;
 /// The records, statics and thread-locals of fewer hosts stay in the L2 cache.
 pub(super) const MIN_PREFETCHED_HOST_COUNT: usize = 512;
-pub(super) const WOKEN_CAPACITY: usize = 128;
+const WOKEN_CAPACITY: usize = 128;
 /// From this batch, the turns of a process have its weight. Of many processes in a livelock, one then reaches the limit of
 /// polls early.
 const FIRST_WEIGHTED_BATCH_INDEX: u32 = 256;
@@ -46,8 +46,10 @@ pub(super) trait TaskTable<T> {
     fn admit_entry(&mut self, entry: T) -> Option<usize>;
     /// Returns a number that is equal for admitted entries that run the same code. No other process may affect it.
     fn get_code_key(&self, entry: T) -> u32;
-    /// Announces the [unadmitted entries](RunQueue::get_unadmitted_entries) of a run with many hosts.
-    fn prefetch_owners(&mut self) {}
+    /// Returns the process that probably owns `entry`. It affects only speed.
+    fn guess_process(&self, _entry: T) -> usize {
+        0
+    }
     /// Announces that `entry` will be returned soon.
     fn prefetch_entry(&mut self, entry: T);
     /// Announces each turn, `TURN_LOOKAHEAD` turns early. The end of a batch has no `process`.
@@ -233,11 +235,6 @@ impl<T: Copy + Default> RunQueue<T> {
         &self.woken[..self.woken_count]
     }
 
-    #[inline(always)]
-    pub(super) fn prefetch_queue(&self, process: usize) {
-        prefetch_lines(self.processes.as_ptr().wrapping_add(process), 1);
-    }
-
     pub(super) fn apply_branch_key(&mut self, branch_key: u64) {
         let streams = self.processes.iter_mut().flat_map(|queue| [&mut queue.root_rng, &mut queue.rng]);
         streams.chain([&mut self.current.rng, &mut self.group_rng]).for_each(|rng| rng.apply_branch_key(branch_key));
@@ -415,7 +412,11 @@ impl<T: Copy + Default> RunQueue<T> {
     #[inline(never)]
     fn distribute_woken_entries(table: &mut impl TaskTable<T>) {
         if table.get_queue().host_count >= MIN_PREFETCHED_HOST_COUNT {
-            table.prefetch_owners();
+            for woken_index in 0..table.get_queue().woken_count {
+                let entry = table.get_queue().woken[woken_index % WOKEN_CAPACITY];
+                let process = table.guess_process(entry);
+                prefetch_lines(table.get_queue().processes.as_ptr().wrapping_add(process), 1);
+            }
         }
         for woken_index in 0..std::mem::take(&mut table.get_queue().woken_count) {
             let entry = table.get_queue().woken[woken_index % WOKEN_CAPACITY];
@@ -461,7 +462,7 @@ impl<T: Copy + Default> RunQueue<T> {
             this.turn_poll_limit *= this.draw_weight();
         }
         if let Some(process) = this.find_turn(TURN_LOOKAHEAD) {
-            this.prefetch_queue(process);
+            prefetch_lines(this.processes.as_ptr().wrapping_add(process), 1);
         }
         Self::prefetch_turn(table, TURN_LOOKAHEAD - 1);
         Some(())

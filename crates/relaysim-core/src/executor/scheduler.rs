@@ -97,8 +97,10 @@ impl TaskTable<Runnable> for Executor {
     }
 
     #[inline(always)]
-    fn prefetch_owners(&mut self) {
-        self.prefetch_woken_processes();
+    fn guess_process(&self, entry: Runnable) -> usize {
+        let index = self.slots[entry.get_task().index()].owner.index();
+        prefetch_lines(self.incarnations.as_ptr().wrapping_add(index), 1);
+        index
     }
 
     /// The index of a site would depend on which host spawned first.

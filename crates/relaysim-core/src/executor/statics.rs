@@ -6,7 +6,7 @@
 
 use super::Executor;
 use super::incarnation::IncarnationId;
-use super::run_queue::{MIN_PREFETCHED_HOST_COUNT, WOKEN_CAPACITY};
+use super::run_queue::MIN_PREFETCHED_HOST_COUNT;
 use crate::task_key::TaskKey;
 use crate::timeline::Timeline;
 use relaysim_model::{HostId, Isolation, ProcessSlot, ThreadSlot};
@@ -138,22 +138,6 @@ impl Executor {
         relaysim_prefetch::prefetch_lines(self.incarnations.as_ptr().wrapping_add(incarnation.index()), 1);
         if self.run_queue.host_count >= MIN_PREFETCHED_HOST_COUNT {
             self.prefetch_idle_worker(incarnation);
-        }
-    }
-
-    /// Prefetches the records and the pages of the processes whose tasks have just been woken. It affects only speed.
-    ///
-    /// Their misses of the cache and the TLB overlap only in a tight loop.
-    #[inline(never)]
-    pub(super) fn prefetch_woken_processes(&self) {
-        let entries = self.run_queue.get_unadmitted_entries();
-        if entries.len() > 1 {
-            let mut threads = SmallVec::<[ThreadSlot; WOKEN_CAPACITY]>::new();
-            for owner in entries.iter().map(|entry| self.slots[entry.get_task().index()].owner) {
-                self.run_queue.prefetch_queue(owner.index());
-                threads.push(self.get_incarnation(owner).idle_worker.unwrap_or(ThreadSlot::TEST));
-            }
-            self.hooks.isolation.inspect(|isolation| isolation.prefetch_pages(&threads));
         }
     }
 

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use std::mem::replace;
 
 /// The frames of a blocking system call and of its caller.
-const PREFETCHED_LINE_COUNT: usize = 28;
+const PREFETCHED_LINE_COUNT: usize = 24;
 /// The threads whose stack pages are prefetched together.
 const PAGE_BATCH_LENGTH: usize = 64;
 /// If threads are rarer among the tasks, each other task's cache miss in the table costs more than their prefetches save.
@@ -142,10 +142,10 @@ impl Suspensions {
         frame_address: usize,
         link_address: usize,
     ) {
-        // The functions that start and end a suspension have frames below that one.
-        const CALLEE_FRAME_SIZE: usize = 8 * CACHE_LINE_SIZE;
+        // The switch of stacks has a few frames of its own.
+        const SWITCH_FRAME_SIZE: usize = 4 * CACHE_LINE_SIZE;
         let (recent_lines, entry) = (self.recent_lines, self.get_entry(task));
-        let frame_line = LineIndex::from_address(frame_address.saturating_sub(CALLEE_FRAME_SIZE));
+        let frame_line = LineIndex::from_address(frame_address.saturating_sub(SWITCH_FRAME_SIZE));
         (entry.thread, entry.frame_line, entry.recent_lines) = (thread, frame_line, recent_lines);
         (entry.link_line, entry.successor_index) = (LineIndex::from_address(link_address), task.index() as u32);
         self.suspended_count += usize::from(replace(&mut entry.task, task) == TaskKey::NONE);

@@ -18,8 +18,6 @@ const MIN_SAMPLE_INTERVAL: u64 = 256;
 const MIN_USE_COUNT: u32 = 4;
 /// More lines would displace each other from the processor's queue of misses.
 const MAX_LINE_COUNT: usize = 16;
-/// A block is not aligned to pages, so two lines at this distance are in different ones with a probability of a quarter.
-const MAX_PAGE_OFFSET_DISTANCE: usize = 1024;
 /// The inspections that are prefetched together. Misses of the TLB overlap only in a tight loop.
 const INSPECTION_BATCH_LENGTH: usize = 16;
 const INSPECTION_LOOKAHEAD: usize = 2 * INSPECTION_BATCH_LENGTH;
@@ -38,8 +36,6 @@ pub(super) struct HotLines {
     /// Offsets in the block of a process's statics, and in that of a thread.
     static_offsets: Vec<usize>,
     thread_offsets: Vec<usize>,
-    /// Some of `static_offsets`, which are in about the same pages as all of them.
-    page_offsets: Vec<usize>,
     inspections: Inspections,
 }
 
@@ -123,15 +119,6 @@ impl State {
         }
     }
 
-    /// Loads the TLB with the pages that [`Self::prefetch_thread`] will use for `threads`.
-    #[inline]
-    pub(super) fn prefetch_pages(&self, threads: &[ThreadSlot]) {
-        for (block_address, process) in threads.iter().map(|&thread| self.threads.locate_thread(thread)) {
-            prefetch_offsets(block_address, self.hot_lines.thread_offsets.get(..1).unwrap_or_default());
-            prefetch_offsets(self.pager.copies.locate_block(process), &self.hot_lines.page_offsets);
-        }
-    }
-
     /// Prefetches the record of `thread`, and the lines of the previous call's thread, whose record has arrived.
     #[inline]
     pub(super) fn prefetch_thread(&mut self, thread: Option<ThreadSlot>) {
@@ -157,8 +144,6 @@ impl State {
             let uses = pager.copies.get_sample_table().iter().map(|entry| entry.get() != 0);
             let indices = add_sample(&mut hot_lines.section_histories, uses);
             hot_lines.static_offsets = list_lines(indices.flat_map(|index| pager.copies.list_block_offsets(index)));
-            hot_lines.page_offsets.clone_from(&hot_lines.static_offsets);
-            hot_lines.page_offsets.dedup_by(|offset, kept_offset| *offset - *kept_offset < MAX_PAGE_OFFSET_DISTANCE);
             let uses = table.thread_locals.iter().map(|symbol| threads.is_modified(symbol));
             let symbols =
                 add_sample(&mut hot_lines.thread_local_histories, uses).map(|index| &table.thread_locals[index]);

@@ -277,10 +277,6 @@ impl Isolation for ProcessIsolation {
         with_state(|state| state.prefetch_thread(thread));
     }
 
-    fn prefetch_pages(&self, threads: &[ThreadSlot]) {
-        with_state(|state| state.prefetch_pages(threads));
-    }
-
     #[inline(never)]
     fn run_thread_destructors(&self) {
         let prepare_destructor = |state: &mut State, address| {

@@ -101,13 +101,7 @@ impl HeapGraph<'_> {
     }
 
     fn learn_layout(&self, size: usize, samples: &[usize]) -> ObjectLayout {
-        // A line of zeros in every sample is the unused part of an array, such as the buckets of a `ThreadLocal`.
-        let is_used = |offset: &usize| {
-            let mut words = samples.iter().flat_map(|start| (start + offset..).step_by(8).take(CACHE_LINE_SIZE / 8));
-            words.any(|address| self.read_address(address) != 0)
-        };
-        let line_offsets = (0..size).step_by(CACHE_LINE_SIZE).filter(is_used).map(|offset| offset as u16).collect();
-        let mut layout = ObjectLayout { size, line_offsets, fields: Vec::new(), nested_fields: Vec::new() };
+        let mut layout = ObjectLayout { size, fields: Vec::new(), nested_fields: Vec::new() };
         for (field, targets) in (0..size).step_by(8).filter_map(|offset| self.learn_field(samples, offset)) {
             // A block of one line is often only an indirection, such as a `Box<Box<dyn Trait>>`.
             if field.lines.len() == 1 {
