@@ -15,7 +15,7 @@ pub struct EventFilter {
     pub endpoints: Vec<(AddressId, Option<u16>)>,
     /// A packet's payload contains these bytes.
     pub payload: Vec<u8>,
-    /// Whether to omit `Poll`, `Timer` and `Spawn` events.
+    /// Whether to omit `Poll`, `Timer`, `Spawn`, `Preemption` and `CpuWait` events.
     pub omits_scheduling: bool,
 }
 

@@ -46,7 +46,7 @@ impl TraceQuery {
         // The polls of a selected task identify its log lines.
         let omits_scheduling = !self.includes_names
             && self.filter.tasks.is_empty()
-            && !["poll", "timer", "spawn"].iter().any(|name| self.includes_type(name));
+            && !["poll", "timer", "spawn", "preemption", "cpu_wait"].iter().any(|name| self.includes_type(name));
         Capture {
             events: Some(EventWindow {
                 indices: 0..summary.counters.event_count,
@@ -109,4 +109,35 @@ fn find_earliest_send_time(summary: &RunSummary, time_ns: u64) -> u64 {
     });
     let oldest_active = intervals.find(|interval| interval.end_ns.is_none_or(|end_ns| end_ns >= release_time_ns));
     oldest_active.map_or(u64::MAX, |interval| interval.start_ns).min(release_time_ns).saturating_sub(MAX_TRANSIT_NS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use relaysim_format::protocol::CapturedEvent;
+    use relaysim_format::{EventSelector, SiteId, TaskId};
+
+    #[test]
+    fn run_streams_the_events_of_a_task_whose_type_is_selected() {
+        let task = TaskId(0);
+        for kind in [
+            EventKind::Timer { task },
+            EventKind::Preemption { site: SiteId(0), task, line: 1, duration_ms: 0 },
+            EventKind::CpuWait { wait_us: 1, task, busy_task: task },
+        ] {
+            let query = TraceQuery {
+                format: TraceFormat::Text,
+                times_ns: 0..1,
+                filter: EventFilter::default(),
+                types: vec![<&str>::from(kind).into()],
+                log_pattern: None,
+                max_payload_length: None,
+                includes_names: false,
+            };
+            let capture = query.create_capture(&RunSummary::from_usage_error(String::new()), Capture::default());
+            let record = TraceEvent { time_ns: 0, host: HostId(0), kind }.encode();
+            let event = CapturedEvent { index: 0, record, attachment: &[] };
+            assert!(EventSelector::new(capture.filter).select_event(&event), "{kind:?}");
+        }
+    }
 }
