@@ -27,8 +27,8 @@ pub use explain::explain_failure;
 pub use open::{OpenRun, open_run};
 pub use packet_capture::{FailureCapture, capture_failure};
 pub use shrink::{
-    FailureRate, Recommendation, Reliability, ScheduleRates, ShrinkOptions, ShrinkResult, measure_schedules,
-    recommend_schedule, shrink_failure,
+    FailureRate, Recommendation, Reliability, ScheduleRates, ShrinkOptions, ShrinkResult, find_larger_schedule,
+    measure_schedules, recommend_schedule, shrink_failure,
 };
 pub use source::{TraceSource, get_trace_path, save_full_trace};
 pub use task_list::list_tasks;

@@ -3,9 +3,9 @@
 use crate::farm_client::trials::FarmTrialExecutor;
 use relaysim_campaign::{CampaignError, DiagnosisHandler, DiagnosisId, DiagnosisUpdate, format_error};
 use relaysim_debug::{
-    CausalityOptions, DebugError, FailureCapture, Recommendation, ScheduleRates, ShrinkOptions, ShrinkResult,
-    TraceSource, capture_failure, collect_window_entries, explain_failure, measure_causality, measure_schedules,
-    recommend_schedule, shrink_failure,
+    CausalityOptions, DebugError, FailureCapture, FailureRate, Recommendation, ScheduleRates, ShrinkOptions,
+    ShrinkResult, TraceSource, capture_failure, collect_window_entries, explain_failure, find_larger_schedule,
+    measure_causality, measure_schedules, recommend_schedule, shrink_failure,
 };
 use relaysim_farm::FarmClient;
 use relaysim_format::{Bundle, Capture};
@@ -91,10 +91,17 @@ impl Job<'_> {
         if update.findings.plan_recheck().is_some() {
             return Ok(());
         }
-        // The runs of still larger schedules can be as long as the test, so the other parts do not wait for them.
         self.save_update(update)?;
+        let is_sufficient = |rate: FailureRate| rate.count_required_passes().is_some();
+        let larger =
+            self.time_phase("larger schedules", || find_larger_schedule(&self.executor, result, is_sufficient))?;
+        if larger.is_some() {
+            update.findings.larger_schedule = larger;
+            return Ok(());
+        }
+        // These runs can be as long as the test.
         let reliability =
-            self.time_phase("larger schedule", || recommend_schedule(&self.executor, original, result, rates))?;
+            self.time_phase("original schedule", || recommend_schedule(&self.executor, original, result, rates))?;
         if let Some(Recommendation::Larger(schedule, rate)) = reliability.recommendation {
             update.findings.larger_schedule = Some((schedule, rate));
         }

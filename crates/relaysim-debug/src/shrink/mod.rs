@@ -19,7 +19,11 @@ use crate::cutoff::get_cutoff;
 use crate::source::verify_execution;
 use crate::{DebugError, TrialExecutor, TrialTarget};
 use candidate::Candidate;
-pub use regression::{FailureRate, Recommendation, Reliability, ScheduleRates, measure_schedules, recommend_schedule};
+use itertools::Itertools;
+pub use regression::{
+    FailureRate, Recommendation, Reliability, ScheduleRates, find_larger_schedule, measure_schedules,
+    recommend_schedule,
+};
 use relaysim_format::{Bundle, FaultSchedule, RunRequest, RunSummary};
 use relaysim_runner::{AttemptError, Cancellation, Executable, create_replay_request, find_trial_hang_timeout};
 use std::cmp::Reverse;
@@ -64,6 +68,8 @@ pub struct ShrinkResult {
     pub phase_times: [Duration; 2],
     /// The failures before the last steps, newest first. They are unweakened, and have at most twice the faults.
     earlier_failures: Vec<Bundle>,
+    /// The failures before those, newest first and without the original.
+    larger_failures: Vec<Bundle>,
     context: SearchContext,
 }
 
@@ -134,11 +140,13 @@ pub fn shrink_failure(
     }
     let max_fault_count = (2 * shrinker.count_faults()).clamp(4, MAX_FINE_FAULT_COUNT).max(shrinker.count_faults());
     let Shrinker { trials, smallest: bundle, earlier, .. } = shrinker;
-    let earlier = earlier.into_iter().take(unweakened_index + 1).rev();
-    let earlier_failures = earlier.take_while(|other| other.summary.schedule.faults.len() <= max_fault_count).collect();
+    let mut earlier = earlier.into_iter().take(unweakened_index + 1).rev().peekable();
+    let earlier_failures =
+        earlier.peeking_take_while(|other| other.summary.schedule.faults.len() <= max_fault_count).collect();
+    let larger_failures = earlier.filter(|other| other.summary.schedule != original.summary.schedule).collect();
     let (run_count, is_timed_out) = (trials.count_runs(), trials.is_timed_out());
     let phase_times = [removal_time, context.start_time.elapsed() - removal_time];
-    Ok(ShrinkResult { bundle, run_count, is_timed_out, phase_times, earlier_failures, context })
+    Ok(ShrinkResult { bundle, run_count, is_timed_out, phase_times, earlier_failures, larger_failures, context })
 }
 
 struct Shrinker<'a> {
@@ -149,7 +157,7 @@ struct Shrinker<'a> {
     /// A repeated search reports only failures that improve on the earlier searches.
     max_reported_fault_count: usize,
     smallest: Bundle,
-    /// The failures that `smallest` has replaced, oldest first, if they have few faults.
+    /// The failures that `smallest` has replaced, oldest first.
     earlier: Vec<Bundle>,
     /// The schedules with which no seed reproduced the failure.
     rejected: Vec<FaultSchedule>,
@@ -214,8 +222,7 @@ impl Shrinker<'_> {
     }
 
     fn replace_smallest(&mut self, bundle: Bundle) {
-        let previous = std::mem::replace(&mut self.smallest, bundle);
-        self.earlier.extend((previous.summary.schedule.faults.len() <= MAX_LISTED_FAULT_COUNT).then_some(previous));
+        self.earlier.push(std::mem::replace(&mut self.smallest, bundle));
     }
 
     fn adopt_failure(&mut self, bundle: Bundle) -> Result<(), DebugError> {

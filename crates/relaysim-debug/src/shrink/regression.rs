@@ -71,6 +71,25 @@ pub fn measure_schedules<'a>(
     })
 }
 
+/// Returns the last schedule of the search whose rate satisfies `is_sufficient`, among those that are too large for
+/// [`measure_schedules`]. Unlike the original, they have no faults long after their failures, so their runs are short.
+pub fn find_larger_schedule(
+    executor: &dyn TrialExecutor,
+    result: &ShrinkResult,
+    is_sufficient: impl Fn(FailureRate) -> bool,
+) -> Result<Option<(FaultSchedule, FailureRate)>, DebugError> {
+    let mut trials = TrialRunner::new(executor, &result.context);
+    trials.start_measurements();
+    let schedules = result.larger_failures.iter().map(|bundle| (&bundle.summary.schedule, &bundle.summary));
+    for ((schedule, _), rate) in schedules.clone().zip(trials.measure_failure_rates(schedules)) {
+        let rate = rate?;
+        if is_sufficient(rate) {
+            return Ok(Some((schedule.clone(), rate)));
+        }
+    }
+    Ok(None)
+}
+
 /// Chooses the schedule for a regression test. That can need runs as long as the test, so callers can do other work
 /// meanwhile. It ends within the timeout of the search that gave `result`.
 pub fn recommend_schedule(

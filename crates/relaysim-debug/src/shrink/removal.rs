@@ -161,8 +161,8 @@ fn rebase_history(history: &mut [Observation], selection: &Selection, indices: &
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::shrink::ShrinkOptions;
     use crate::shrink::trial::{SearchContext, TrialRunner, get_cause};
+    use crate::shrink::{ShrinkOptions, ShrinkResult, find_larger_schedule};
     use crate::{ResultHandler, TrialExecutor, TrialList, TrialResult, TrialTarget};
     use relaysim_format::{Failure, FailureKind, Fault, FaultSchedule, RunSpec, RunSummary, ScheduledFault};
     use std::collections::BTreeSet;
@@ -222,14 +222,39 @@ mod tests {
         }
     }
 
+    fn create_original(fault_count: u64) -> Bundle {
+        let times = (1..=fault_count).map(Duration::from_millis);
+        let faults = times.map(|at| ScheduledFault { at, fault: Fault::isolate("host", at), trigger: None });
+        create_failure(FaultSchedule { faults: faults.collect() })
+    }
+
+    fn create_context() -> SearchContext {
+        let bundle = create_original(0);
+        let (target, cause) = (TrialTarget::from_bundle(&bundle, Duration::MAX), get_cause(&bundle.summary).unwrap());
+        SearchContext { target, cause, start_time: Instant::now(), timeout: Duration::from_hours(1) }
+    }
+
+    #[test]
+    fn larger_schedule_is_the_smallest_of_the_search_with_a_sufficient_rate() {
+        let executor = FragileExecutor { first_faults: Mutex::new(Some(BTreeSet::new())) };
+        for (fault_counts, expected) in [([10, 160, 200], Some(160)), ([10, 20, 149], None)] {
+            let result = ShrinkResult {
+                bundle: create_original(1),
+                run_count: 0,
+                is_timed_out: false,
+                phase_times: Default::default(),
+                earlier_failures: Vec::new(),
+                larger_failures: fault_counts.map(create_original).into(),
+                context: create_context(),
+            };
+            let larger = find_larger_schedule(&executor, &result, |rate| rate.failure_count > 0).unwrap();
+            assert_eq!(larger.map(|(schedule, _)| schedule.faults.len()), expected);
+        }
+    }
+
     #[test]
     fn search_starts_again_after_it_has_adopted_a_fragile_failure() {
-        let faults = (1..=200).map(Duration::from_millis);
-        let faults = faults.map(|at| ScheduledFault { at, fault: Fault::isolate("host", at), trigger: None });
-        let original = create_failure(FaultSchedule { faults: faults.collect() });
-        let (target, cause) =
-            (TrialTarget::from_bundle(&original, Duration::MAX), get_cause(&original.summary).unwrap());
-        let context = SearchContext { target, cause, start_time: Instant::now(), timeout: Duration::from_hours(1) };
+        let (original, context) = (create_original(200), create_context());
         let (executor, fault_counts) = (FragileExecutor::default(), Mutex::new(Vec::new()));
         let mut shrinker = Shrinker {
             trials: TrialRunner::new(&executor, &context),

@@ -69,7 +69,7 @@ impl FailureRate {
     }
 
     /// Returns the number of passes that exclude this rate, if no other run is among them.
-    fn count_required_passes(self) -> Option<u64> {
+    pub fn count_required_passes(self) -> Option<u64> {
         (1..=MAX_REQUIRED_PASS_COUNT).find(|&seed_count| self.exceeds_rate(Self { failure_count: 0, seed_count }))
     }
 }
