@@ -99,7 +99,7 @@ One diagnosis of a trivial test is about 550 trials in 13 lists, and took 10 s w
 
 ## Open
 
-- The delay of a night's last verdict by diagnoses is bounded by the limit, but has not been timed. No diagnosis has run on more than 8 workers.
+- The delay of a night's last verdict by diagnoses is bounded by the limit, but has not been timed. [The times on 200 workers](wide-search.md#the-second-measurement) are from an idle farm.
 - The lists of a lost planner run to their end. The ledger does not record which diagnosis a list belongs to, so a worker's token can also cancel the list of another diagnosis.
 - A client that dies between its submission and the request for diagnoses leaves a campaign without them, until `run` is repeated or `farm diagnose` is used.
 - Only the last 8 earlier builds are tried, all at once. A bisection would reach further back. `farm prune` deletes the builds of passing campaigns, which are the ones that a range needs.

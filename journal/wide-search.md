@@ -108,6 +108,34 @@ So the guess was wrong for two of them. A dense schedule has many sets of faults
 small uniform subset. Half of the random subsets now have a log-uniform size from 6 faults to half of all, and the ranking uses only the rounds since the last one with a failure. The model then needs 4 rounds.
 The third failure shows why a search can stall: most large subsets of the original fail, but hardly any of its smallest failing half.
 
+### The second measurement
+
+d9468a01 has all those changes, and ran on the same kind of cluster, once per failure. The replays have the times of the first table. No change was measured alone there.
+
+| Failure | Until 8 faults (s; replays) | Before | Until the page (s; replays; its faults) | Before | Its removal, weakening, branches, later replays, and larger schedule (s) |
+| --- | --- | --- | --- | --- | --- |
+| `dirty_read` | 6.2; 0.8 | 0.7 | 14.0; 1.7; 2 | 6.7 | 6.8, 1.5, 3.9, 0.8 |
+| | 2.6; 1.7 | 2.3 | | | |
+| `early_acknowledgement` | 0.7; 0.9 | 1.4 | 5.8; 7.5; 1 | 9.7 | 0.9, 1.2, 2.0, 0.9 |
+| `fatal_lookup` | 5.5; 3.6 | 5.4 | 32.2; 21; 2 | 38 | 10.9, 6.8, 5.7, 5.2 |
+| | 5.8; 3.3 | 4.9 | | | |
+| `missing_keepalive` | 13.3; 6.9 | 14.2 | 40.9; 21; 4 | 30 | 21.6, 3.2, 9.5, 3.0 |
+| | 11.0; 4.6 | 6.7 | | | |
+| `reused_request_id` | 1.9; 3.9 | 5.3 | 39.1; 80; 2 | 77 | 3.2, 4.8, 3.6, 0.9, 26.0 |
+| `stale_watch_revision` | **117 faults after 60 s** | 13.7 | 50.9; 21; 3 | 33 | 25.0, 9.0, 11.5, 3.0 |
+| | 10.3; 4.1 | 8.7 | | | |
+| `volatile_deduplication` | 2.2; 2.8 | 5.5 | 39.8; 50; 1 | 18 | 5.0, 5.0, 4.4, 1.2, 22.9 |
+| **Median** | **3.6** | 5.4 | **21** | 30 | |
+
+**The search meets its target of 4, and the page misses its target of 10.** The first search on the fresh workers is omitted, as before; it took 5.3 s, and would make the median 3.7.
+A round of a liveness failure now takes about 3.3 s instead of 4.1 s. `stale_watch_revision` reached 3 faults in one search and crawled in the other, whose small gains kept it from restarting.
+
+`volatile_deduplication` got worse. Its search jumped over the schedules of 3 and 4 faults, so no slightly larger one failed often, and it measured the original's. A diagnosis now first tries all earlier
+failures of its search, whose runs are short.
+
+A liveness failure cannot reach 10 replays with these phases. Its runs never get shorter, and a busy worker needs 1.8 replays for one. Three rounds of removal, two of weakening and two of branches are 13 replays before the page's own three.
+By subtraction, a page without weakening and without a larger schedule would have a median of about 17. That would lose the answer to whether a fault's duration matters, and was not built.
+
 ## Each change
 
 | Change | Failures, jobs | Geometric mean before and after |
@@ -127,9 +155,10 @@ ones: a result kept 6 faults instead of 2. Random divisors alone also missed a l
 
 ## Open work
 
-- Measure ten full-size failures on 200 real workers. Dense profiles fail within the first 80 s, where moving faults earlier gains least.
+- The page's target needs cheaper trials or fewer phases. Workers could branch from a shared prefix, the branches could start from the unweakened failure while it is weakened, and one replay could write
+  the windows and the capture.
+- A search that gains a few percent per round should restart too. Subsets by kind of fault or tier of hosts were not tried, nor random subsets below 48 jobs.
 - `stuck_circuit_breaker` and `uncancelled_migration` can stay above 100 faults. Most subsets lose their failures, perhaps because each needs an exact interleaving.
   Branching from a snapshot of a prefix would keep that.
 - Planning a round takes 0.05 to 0.3 s on one core, while the workers wait. It could run during the previous round's last trials.
-- A wide search spends a whole round to learn that no fault can go. Weakening could start in that round.
-- The rate of the smallest schedule and its causality are measured in sequence, because the rate can undo the last steps.
+- With 4 to 8 faults, a wide search spends a whole round to learn that none can go. Weakening could start in that round.
