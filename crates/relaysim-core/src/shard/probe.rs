@@ -5,23 +5,23 @@
 use super::merger::ShardMerger;
 use relaysim_model::HostLoads;
 
-/// The timeout is the only known bound on the length of the run, and the probe covers at most this fraction of it.
-const TIMEOUT_DIVISOR: u64 = 64;
-const MAX_EVENT_COUNT: u64 = 1_000_000;
+/// The probe ends once it has covered the timeout divided by a first element, with the events of the second. The timeout
+/// is the only known bound on the length of the run, and the first events are often those of start-up alone.
+const LIMITS: [(u64, u64); 3] = [(u64::MAX, 1_000_000), (64, 400_000), (16, 0)];
 
 #[derive(Clone, Copy)]
 pub(super) struct ProbeLimit {
-    last_tick: u64,
+    timeout_tick: u64,
 }
 
 impl ProbeLimit {
     pub(super) fn new(timeout_tick: u64) -> Self {
-        Self { last_tick: timeout_tick / TIMEOUT_DIVISOR }
+        Self { timeout_tick }
     }
 
     /// The arguments cover all shards in one round, so all stop after the same round.
     pub(super) fn is_reached(self, next_tick: u64, event_count: u64) -> bool {
-        next_tick > self.last_tick || event_count >= MAX_EVENT_COUNT
+        LIMITS.iter().any(|&(divisor, min_count)| next_tick > self.timeout_tick / divisor && event_count >= min_count)
     }
 }
 
@@ -37,5 +37,17 @@ impl ShardMerger {
             tick_count = tick_count.max(ending.tick);
         }
         (sum, tick_count)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn probe_with_few_events_continues_longer() {
+        let find_end_tick =
+            |events_per_tick| (0..).find(|&tick| ProbeLimit::new(6400).is_reached(tick, tick * events_per_tick));
+        assert_eq!([50_000, 5_000, 2_000, 0].map(find_end_tick), [20, 101, 200, 401].map(Some));
     }
 }

@@ -19,7 +19,7 @@ fn measure_profile(shard_count: usize, assignment: Option<ShardAssignment>, set_
 
 /// Every 2 ms, the clients with even indices send 24 datagrams to a server, and the others 2.
 fn add_uneven_traffic(sim: &mut Sim) {
-    sim.set_timeout(ms(32_000));
+    sim.set_timeout(ms(8_000));
     sim.set_link("*", "*", Link::new().latency(ms(8)..=ms(8)));
     for index in 0..4 {
         sim.add_host(format!("server-{index}"), || async {
