@@ -90,6 +90,9 @@ pub struct Capture {
     /// Whether the summary of a pass lacks `schedule`, `trace` and `names`, which only its bundle needs. Older builds ignore it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub omits_pass_excerpt: bool,
+    /// The summary of a pass with this hash lacks them too, because it only confirms another one. Older builds ignore it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub expected_pass_hash: Option<crate::TraceHash>,
     /// Whether shards may run up to the timer of an idle client, so that the result can be
     /// [`RunResult::MISPREDICTED_END_MESSAGE`](crate::RunResult::MISPREDICTED_END_MESSAGE). Older builds ignore it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -48,6 +48,17 @@ fn prepared_run_has_the_result_of_a_direct_execution() {
 }
 
 #[test]
+fn pass_lacks_its_excerpt_only_if_it_has_the_expected_hash() {
+    let mut request = create_maps_request();
+    let whole = execute_request(&request).summary;
+    request.capture.expected_pass_hash = Some(relaysim_format::TraceHash(!whole.trace_hash.0));
+    assert!(execute_request(&request).summary == whole && !whole.trace.final_records.is_empty());
+    request.capture.expected_pass_hash = Some(whole.trace_hash);
+    let summary = execute_request(&request).summary;
+    assert_eq!((summary.trace_hash, summary.trace), (whole.trace_hash, Default::default()));
+}
+
+#[test]
 fn killed_or_timed_out_fork_fails_only_its_own_attempt() {
     let (executable, request) = (create_forking_executable(), create_maps_request());
     let expected = executable.execute(&request, &Cancellation::new()).unwrap().summary;

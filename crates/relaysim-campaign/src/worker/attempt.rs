@@ -190,7 +190,9 @@ impl<C: Coordinator> Attempt<C> {
         let new_resolution = resolve_seed(&executions, requirement);
         // Nearly every seed ends here, without the copies that a choice among executions needs.
         if known_executions.is_empty() && matches!(new_resolution, Resolution::Verdict { .. }) {
-            return self.finalize_verdict(Box::pin(self.compare_with_one_shard(current)).await?, None).await.map(Some);
+            let is_sharded = !current.bundle.spec.shard_count.is_one();
+            let current = if is_sharded { Box::pin(self.compare_with_one_shard(current)).await? } else { current };
+            return self.finalize_verdict(current, None).await.map(Some);
         }
         // The search for a divergence is long, so the ledger gets a new mismatch first. The next lease searches.
         let is_new_mismatch =
@@ -351,11 +353,18 @@ impl<C: Coordinator> Attempt<C> {
         }
         let run_spec = spec.to_run_spec(self.task.id.seed);
         let mut request = create_seed_request(run_spec, self.task.lease.options.hang_timeout, earlier.as_ref());
-        // Such a pass is the verdict at once. Its excerpt is most of what the run writes and this process parses.
+        // Such a pass decides its seed at once. Its excerpt is most of what the run writes and this process parses.
         request.capture.omits_pass_excerpt = repeated.is_none()
             && self.task.get_requirement() == Requirement::ConfirmFailure
             && (spec.shard_count.is_one() || !self.is_compared_with_one_shard())
             && !self.context.coordinator.saves_passes();
+        if let [first] = self.task.get_executions()
+            && !first.is_failure()
+            && spec.shard_count.is_one()
+            && !self.context.coordinator.saves_passes()
+        {
+            request.capture.expected_pass_hash = Some(first.outcome.trace_hash);
+        }
         let is_replay = !spec.is_original_input(self.task.id.seed, &request.spec);
         let (build, permit) = self.acquire_run_image().await?;
         let result = match self.execute_seed(&request, &build).await {

@@ -262,7 +262,8 @@ impl Executable {
         };
         let mut child =
             SupervisedChild::new(group, input, shard_count, cancellation, &self.run_timeout).map_err(convert_error)?;
-        let capacity = if request.capture.omits_pass_excerpt { SHORT_READ_BUFFER_BYTES } else { READ_BUFFER_BYTES };
+        let has_short_output = request.capture.omits_pass_excerpt || request.capture.expected_pass_hash.is_some();
+        let capacity = if has_short_output { SHORT_READ_BUFFER_BYTES } else { READ_BUFFER_BYTES };
         let mut reader = BufReader::with_capacity(capacity, &mut child);
         let preamble = if is_fork { Ok(()) } else { protocol::read_preamble(&mut reader) };
         let output = match preamble.and_then(|()| read_buffered_frames(reader, on_frame, encoded_pass.as_deref_mut())) {

@@ -18,7 +18,7 @@ struct CaptureState {
 }
 
 pub(super) fn store_selection(capture: Capture) {
-    output::set_pass_excerpt_omission(capture.omits_pass_excerpt);
+    output::set_pass_excerpt_omission(capture.omits_pass_excerpt, capture.expected_pass_hash);
     let mut state = STATE.lock().expect("no event is being captured");
     let mut selector = state.take().map(|state| state.selector).unwrap_or_default();
     selector.replace_filter(capture.filter.clone());
@@ -33,7 +33,7 @@ fn access_state<T>(access: impl FnOnce(&mut CaptureState) -> T) -> T {
 /// Widens the selection to what a shard can decide, which knows neither merged indices nor the sends of other shards.
 /// The supervisor selects again.
 pub(super) fn enter_shard() {
-    output::set_pass_excerpt_omission(false);
+    output::set_pass_excerpt_omission(false, None);
     access_state(|CaptureState { capture, selector, .. }| {
         if capture.shard_breakpoint.is_some() {
             relaysim_guard::disable_spinning();

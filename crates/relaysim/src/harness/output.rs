@@ -4,14 +4,14 @@
 //! function waits for the lock.
 
 use relaysim_format::protocol::{self, Frame};
-use relaysim_format::{RunResult, RunSummary};
+use relaysim_format::{RunResult, RunSummary, TraceHash};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 const FLUSH_THRESHOLD_BYTES: usize = 32 << 10;
 
 static BUFFER: Mutex<Vec<u8>> = Mutex::new(Vec::new());
-static OMITS_PASS_EXCERPT: AtomicBool = AtomicBool::new(false);
+/// Whether every pass lacks its excerpt, and the hash of one that does.
+static EXCERPT_OMISSION: Mutex<(bool, Option<TraceHash>)> = Mutex::new((false, None));
 
 pub(super) fn write_frame(frame: &Frame<'_>) {
     let Ok(mut buffer) = BUFFER.try_lock() else { return };
@@ -30,12 +30,16 @@ fn take_buffer() -> Vec<u8> {
     BUFFER.try_lock().map(|mut buffer| std::mem::take(&mut *buffer)).unwrap_or_default()
 }
 
-pub(super) fn set_pass_excerpt_omission(omits_excerpt: bool) {
-    OMITS_PASS_EXCERPT.store(omits_excerpt, Ordering::Relaxed);
+pub(super) fn set_pass_excerpt_omission(omits_excerpt: bool, expected_hash: Option<TraceHash>) {
+    if let Ok(mut omission) = EXCERPT_OMISSION.try_lock() {
+        *omission = (omits_excerpt, expected_hash);
+    }
 }
 
 pub(super) fn write_summary(summary: &RunSummary) {
-    let summary = match summary.result == RunResult::Passed && OMITS_PASS_EXCERPT.load(Ordering::Relaxed) {
+    let (omits_excerpt, expected_hash) = EXCERPT_OMISSION.try_lock().map(|omission| *omission).unwrap_or_default();
+    let omits_excerpt = omits_excerpt || expected_hash == Some(summary.trace_hash);
+    let summary = match summary.result == RunResult::Passed && omits_excerpt {
         true => &RunSummary {
             omitted_fault_count: summary.schedule.faults.len() as u32,
             schedule: Default::default(),
