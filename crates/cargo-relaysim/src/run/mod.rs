@@ -38,6 +38,9 @@ use std::path::Path;
 use std::time::Duration;
 use tokio_util::sync::CancellationToken;
 
+/// A seed needs about 0.1 ms of the runtime, whose further threads only wake each other (journal/fork-server.md).
+const JOBS_PER_THREAD: usize = 16;
+
 pub fn execute_command(arguments: Arguments) -> CommandResult {
     arguments.output.remove_previous_reports().map_err(CommandError::from_infrastructure)?;
     let known_failures = arguments.known_failures_path.as_deref().map(|path| {
@@ -108,7 +111,11 @@ pub fn execute_command(arguments: Arguments) -> CommandResult {
         command_id,
         priority: arguments.priority,
     });
-    let runtime = tokio::runtime::Runtime::new().map_err(CommandError::from_infrastructure)?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if client.is_none() {
+        builder.worker_threads(arguments.to_worker_options().job_count.get().div_ceil(JOBS_PER_THREAD));
+    }
+    let runtime = builder.enable_all().build().map_err(CommandError::from_infrastructure)?;
     if optimization == Some(Optimization::Quick) {
         runtime.spawn(suggest_release_profile());
     }
