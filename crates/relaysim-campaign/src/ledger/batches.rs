@@ -21,8 +21,8 @@ const MAX_PAGE_BYTES: i64 = 8 << 20;
 const MAX_PAGE_ROW_COUNT: usize = 1024;
 /// The totals of fewer passes would take more space than the passes.
 const MIN_SUMMED_PASS_COUNT: u64 = 256;
-/// A query for late results reads the rows around a part of its seeds that has no larger gap.
-const MAX_SEED_GAP: u64 = 100_000;
+/// The unit of the column `seed_blocks`.
+pub(super) const SEED_BLOCK_SIZE: u64 = 256;
 
 /// Selects the rows of result set `$1` that can have seeds from `$2` to `$3`.
 pub(super) const SEED_CONDITION: &str = "result_set_id = $1 AND last_seed >= $2 AND first_seed <= $3";
@@ -291,7 +291,8 @@ pub(super) fn delimit_machine_name(name: &str) -> String {
 /// The columns of a new row.
 pub(super) struct NewRow<'a> {
     pub result_set_id: ResultSetId,
-    pub seeds: RangeInclusive<u64>,
+    /// It is not empty.
+    pub seeds: SeedSet,
     pub verdict_count: u64,
     pub decoded_bytes: u64,
     pub failure: Option<&'a Verdict>,
@@ -301,10 +302,19 @@ pub(super) struct NewRow<'a> {
     pub members: Vec<u8>,
 }
 
+/// Returns the column `seed_blocks` of a row with `seeds`.
+fn encode_seed_blocks(seeds: &SeedSet) -> Option<String> {
+    let blocks = seeds.list_ranges().map(|range| (range.start() / SEED_BLOCK_SIZE, range.end() / SEED_BLOCK_SIZE));
+    let blocks =
+        blocks.coalesce(|part, next| if next.0 <= part.1 + 1 { Ok((part.0, next.1)) } else { Err((part, next)) });
+    let blocks = blocks.collect_vec();
+    (blocks.len() > 1).then(|| serde_json::to_string(&blocks).expect("it has only numbers"))
+}
+
 fn list_rows(AcceptedBatch { result_set_id, batch }: &AcceptedBatch) -> impl Iterator<Item = NewRow<'_>> {
     let failure_rows = batch.failures.iter().map(|verdict| NewRow {
         result_set_id: *result_set_id,
-        seeds: verdict.seed..=verdict.seed,
+        seeds: (verdict.seed..=verdict.seed).into(),
         verdict_count: 1,
         decoded_bytes: count_json_bytes(verdict),
         failure: Some(verdict),
@@ -314,9 +324,9 @@ fn list_rows(AcceptedBatch { result_set_id, batch }: &AcceptedBatch) -> impl Ite
         members: Vec::new(),
     });
     let verdict_count = batch.passed_seeds.count_seeds();
-    let pass_row = batch.passed_seeds.get_bounds().map(|seeds| NewRow {
+    let pass_row = (verdict_count > 0).then(|| NewRow {
         result_set_id: *result_set_id,
-        seeds,
+        seeds: batch.passed_seeds.clone(),
         verdict_count,
         decoded_bytes: batch.decoded_pass_bytes,
         failure: None,
@@ -339,11 +349,12 @@ impl WriteTransaction {
 
     pub(super) async fn insert_batch_rows(&mut self, rows: &[NewRow<'_>]) -> Result<(), CampaignError> {
         let columns = "result_set_id, revision, first_seed, last_seed, verdict_count, decoded_bytes, failure_kind, \
-                       bundle_key, unverified_machine, totals, verdicts, members";
+                       bundle_key, unverified_machine, totals, verdicts, members, seed_blocks";
         let revision = self.revision;
         self.insert_rows("batches", columns, "", rows, |query, row| {
             let query = query.bind(row.result_set_id.0).bind(revision);
-            let query = query.bind(encode_seed(*row.seeds.start())).bind(encode_seed(*row.seeds.end()));
+            let bounds = row.seeds.get_bounds().expect("a row has a seed");
+            let query = query.bind(encode_seed(*bounds.start())).bind(encode_seed(*bounds.end()));
             Ok(query
                 .bind(row.verdict_count as i64)
                 .bind(row.decoded_bytes.min(i32::MAX as u64) as i64)
@@ -352,36 +363,10 @@ impl WriteTransaction {
                 .bind(row.unverified_machine.map(super::sql::encode_text))
                 .bind(row.totals.clone())
                 .bind(row.verdicts.clone())
-                .bind(row.members.clone()))
+                .bind(row.members.clone())
+                .bind(encode_seed_blocks(&row.seeds)))
         })
         .await
-    }
-
-    /// Returns the verdicts of `seeds`, without their fault statistics.
-    ///
-    /// It omits damaged rows, which their clients report. An error here would fail the exchanges of every campaign.
-    pub(super) async fn load_verdicts(
-        &mut self,
-        id: ResultSetId,
-        seeds: &SeedSet,
-    ) -> Result<Vec<Verdict>, CampaignError> {
-        let parts = seeds.list_ranges().coalesce(|part, next| {
-            if next.start() - part.end() <= MAX_SEED_GAP { Ok(*part.start()..=*next.end()) } else { Err((part, next)) }
-        });
-        let mut verdicts = Vec::new();
-        for part in Vec::from_iter(parts) {
-            let seeds = seeds.intersection(&part.clone().into());
-            visit_rows(&mut self.connection, SEED_CONDITION, (id, &part), |row| {
-                let bounds = decode_seed(&row.first_seed).unwrap_or(0)..=decode_seed(&row.last_seed).unwrap_or(0);
-                if seeds.overlaps(&bounds) {
-                    let decoded = row.decode_verdicts(false).unwrap_or_default().into_iter();
-                    verdicts.extend(decoded.filter(|verdict| seeds.contains(verdict.seed)));
-                }
-                Ok(())
-            })
-            .await?;
-        }
-        Ok(verdicts)
     }
 
     pub(super) async fn answer_query(&mut self, query: &VerdictQuery) -> Result<Vec<Verdict>, CampaignError> {

@@ -11,9 +11,12 @@ use std::time::Instant;
 
 /// While no campaign is active, the heartbeats of this part of a lease duration share a transaction.
 const FLUSHES_PER_LEASE_DURATION: u32 = 30;
+/// A transaction takes no further request once it has this many late results, which cost it about 0.1 ms each.
+/// One that exceeded its timeout would be retried with the same requests.
+const MAX_LATE_RESULT_COUNT: u64 = 4096;
 
 /// The effects of a committed batch of requests.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct ExchangeCommit {
     /// One response per request, in order.
     pub responses: Vec<ExchangeResponse>,
@@ -38,18 +41,41 @@ pub(super) struct DeferredHeartbeats {
 }
 
 impl Ledger {
-    /// Serves `requests` in one transaction.
-    pub async fn exchange_leases(&self, requests: Vec<ExchangeRequest>) -> Result<ExchangeCommit, CampaignError> {
+    /// Serves `requests` in one transaction, or in several if they have many late results. After an error, any
+    /// prefix of them can be committed.
+    pub async fn exchange_leases(&self, mut requests: Vec<ExchangeRequest>) -> Result<ExchangeCommit, CampaignError> {
         if let Some(responses) = self.answer_idle_requests(&requests).await? {
             return Ok(ExchangeCommit { responses, obsolete_bundles: Vec::new() });
         }
+        let mut commit = ExchangeCommit::default();
+        loop {
+            let ExchangeCommit { responses, obsolete_bundles } = self.commit_first_requests(&mut requests).await?;
+            commit.responses.extend(responses);
+            commit.obsolete_bundles.extend(obsolete_bundles);
+            if requests.is_empty() {
+                return Ok(commit);
+            }
+        }
+    }
+
+    /// Removes and serves as many of `requests` as one transaction can take.
+    async fn commit_first_requests(
+        &self,
+        requests: &mut Vec<ExchangeRequest>,
+    ) -> Result<ExchangeCommit, CampaignError> {
         let mut transaction = self.begin_scheduler_write().await?;
         let reports = requests.iter().flat_map(|request| &request.reports);
         transaction.activate_reported_sets(reports.map(|report| report.lease_id.result_set_id).collect()).await?;
         let deferred_names = std::mem::take(&mut transaction.writer.heartbeats).names;
         let scheduler = transaction.get_scheduler();
         deferred_names.iter().for_each(|name| scheduler.record_heartbeat(name));
-        let requests = scheduler.record_requests(requests);
+        let mut late_count = 0_u64;
+        let first_requests = requests.iter().take_while_inclusive(|request| {
+            late_count = late_count.saturating_add(scheduler.count_late_results(request));
+            late_count < MAX_LATE_RESULT_COUNT
+        });
+        let request_count = first_requests.count();
+        let requests = scheduler.record_requests(requests.drain(..request_count).collect());
         transaction.apply_effects().await?;
         let responses = transaction.get_scheduler().grant_leases(requests);
         let obsolete_bundles = transaction.take_obsolete_bundles().await?;

@@ -8,7 +8,6 @@ use super::batches::{BatchRow, NewRow, ROW_COLUMNS, VerdictCursor, delimit_machi
 use super::{WriteTransaction, Writer};
 use crate::{CampaignError, ResultSetId};
 use futures_util::TryStreamExt;
-use itertools::Itertools;
 use relaysim_scheduler::{AcceptedBatch, EncodedPasses, PassEncoder, ResultSet, decode_record, encode_record};
 use sqlx::{AssertSqlSafe, FromRow, Row};
 use std::collections::BTreeSet;
@@ -178,8 +177,9 @@ impl WriteTransaction {
                 seeds.extend(row_seeds);
             }
         }
-        let bounds = seeds.iter().copied().minmax().into_option().filter(|_| seeds.len() as u64 >= MIN_PASS_COUNT);
-        let Some((first_seed, last_seed)) = bounds else { return Ok(()) };
+        if (seeds.len() as u64) < MIN_PASS_COUNT {
+            return Ok(());
+        }
         for (condition, first_revision) in conditions {
             let query = sqlx::query(AssertSqlSafe(format!("DELETE FROM batches WHERE {condition}"))).bind(id.0);
             query.bind(first_revision).bind(self.revision).execute(&mut *self.connection).await?;
@@ -189,7 +189,7 @@ impl WriteTransaction {
             if is_listed { machines.iter().map(|name| delimit_machine_name(name)).collect() } else { String::new() };
         self.insert_batch_rows(&[NewRow {
             result_set_id: id,
-            seeds: first_seed..=last_seed,
+            seeds: seeds.iter().copied().collect(),
             verdict_count: seeds.len() as u64,
             decoded_bytes: encoder.count_json_bytes(),
             failure: None,

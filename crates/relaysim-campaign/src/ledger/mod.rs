@@ -17,6 +17,7 @@ mod exchange;
 mod high_water_mark;
 mod history;
 mod import;
+mod lookup;
 mod merging;
 mod mismatches;
 mod objects;
@@ -56,7 +57,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 use totals::CampaignTotals;
 
 /// The schema's versions, from 1.
-const MIGRATIONS: [(&str, &str); 11] = [
+const MIGRATIONS: [(&str, &str); 12] = [
     ("create ledger", include_str!("../../migrations/0001_create_ledger.sql")),
     ("add farm", include_str!("../../migrations/0002_add_farm.sql")),
     ("add mismatches", include_str!("../../migrations/0003_add_mismatches.sql")),
@@ -68,6 +69,7 @@ const MIGRATIONS: [(&str, &str); 11] = [
     ("store batches", include_str!("../../migrations/0009_store_batches.sql")),
     ("add diagnoses", include_str!("../../migrations/0010_add_diagnoses.sql")),
     ("add partial totals", include_str!("../../migrations/0011_add_partial_totals.sql")),
+    ("add seed blocks", include_str!("../../migrations/0012_add_seed_blocks.sql")),
 ];
 
 const LOCK_NOTICE_DELAY: Duration = Duration::from_secs(3);

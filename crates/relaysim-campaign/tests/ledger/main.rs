@@ -8,6 +8,7 @@ mod executions;
 mod farm;
 mod history;
 mod import;
+mod late_results;
 mod merging;
 mod overlap;
 mod postgresql;

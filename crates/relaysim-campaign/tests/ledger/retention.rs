@@ -17,7 +17,7 @@ impl Fixture {
         let sql = format!(
             "WITH RECURSIVE offsets (value) AS (SELECT 1 UNION ALL SELECT value + 1 FROM offsets WHERE value < {copy_count})
              INSERT INTO batches SELECT result_set_id, revision + value, first_seed, last_seed, verdict_count, decoded_bytes,
-             failure_kind, bundle_key, unverified_machine, totals, verdicts, members FROM batches, offsets
+             failure_kind, bundle_key, unverified_machine, totals, verdicts, members, seed_blocks FROM batches, offsets
              WHERE failure_kind IS NULL"
         );
         self.execute_sql(&sql).await;

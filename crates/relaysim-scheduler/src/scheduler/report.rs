@@ -47,6 +47,22 @@ impl Scheduler {
         RecordedRequests { requests, kinds, responses }
     }
 
+    /// Returns the number of results in those reports of `request` that exceed their leases. Unlike an accepted batch,
+    /// each of them is decoded and compared with its seed's verdict.
+    pub fn count_late_results(&self, request: &ExchangeRequest) -> u64 {
+        let count_results = |report: &Report| {
+            let mut seeds = report.batch.as_ref().map(Batch::list_seeds).unwrap_or_default();
+            report.executions.iter().for_each(|(seed, _)| seeds.insert(*seed));
+            let held_seeds = self.get_held_seeds(report.lease_id, &request.worker.name);
+            if held_seeds.is_some_and(|held_seeds| seeds.difference(held_seeds).is_empty()) {
+                0
+            } else {
+                seeds.count_seeds()
+            }
+        };
+        request.reports.iter().map(count_results).fold(0, u64::saturating_add)
+    }
+
     /// Records an `execution` of `seed` whose report may never arrive. It changes no lease.
     pub fn record_execution(&mut self, lease_id: LeaseId, seed: u64, execution: Execution) {
         if self.has_spec(lease_id) {
