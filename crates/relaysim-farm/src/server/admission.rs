@@ -12,6 +12,10 @@ use tokio::time::Instant;
 const QUEUE_CAPACITY: usize = 16_384;
 /// Bounds the duration of a transaction. A request counts one row for its worker and one for each lease.
 const MAX_BATCH_ROW_COUNT: usize = 4096;
+/// A transaction that fails after this time can have been too large, and its workers repeat their requests unchanged.
+const SLOW_FAILURE_DURATION: Duration = Duration::from_secs(4);
+/// The next batch is then smaller by this factor, and each commit doubles the limit again.
+const BATCH_SIZE_FACTOR: usize = 8;
 /// After this wait in a backlog, a worker without leases gets none.
 const MAX_IDLE_WORKER_WAIT: Duration = Duration::from_secs(1);
 /// After this wait in a backlog, no worker gets a lease. It leaves time for the commit before a worker's timeout of 8 s.
@@ -31,6 +35,8 @@ pub(super) struct ExchangeReceiver {
     receiver: mpsc::Receiver<PendingExchange>,
     /// The number of requests at the front of the queue that the last batch had no capacity for.
     backlog_count: usize,
+    max_row_count: usize,
+    last_row_count: usize,
 }
 
 /// The requests of one transaction.
@@ -44,7 +50,10 @@ pub(super) struct ExchangeBatch {
 
 pub(super) fn create_queue() -> (ExchangeSender, ExchangeReceiver) {
     let (sender, receiver) = mpsc::channel(QUEUE_CAPACITY);
-    (ExchangeSender(sender), ExchangeReceiver { receiver, backlog_count: 0 })
+    (
+        ExchangeSender(sender),
+        ExchangeReceiver { receiver, backlog_count: 0, max_row_count: MAX_BATCH_ROW_COUNT, last_row_count: 0 },
+    )
 }
 
 fn count_demand(request: &ExchangeRequest) -> usize {
@@ -66,7 +75,7 @@ impl ExchangeReceiver {
     /// Waits for at least one request. Returns `None` once the sender is dropped.
     pub async fn receive_batch(&mut self) -> Option<ExchangeBatch> {
         let (mut batch, mut row_count) = (ExchangeBatch::default(), 0);
-        while row_count < MAX_BATCH_ROW_COUNT && (batch.requests.is_empty() || !self.receiver.is_empty()) {
+        while row_count < self.max_row_count && (batch.requests.is_empty() || !self.receiver.is_empty()) {
             let PendingExchange { mut request, response_sender, arrival_time } = self.receiver.recv().await?;
             // The wait for a single slow transaction is no overload, and withholding leases would not shorten it.
             let is_in_backlog = self.backlog_count > 0;
@@ -86,8 +95,18 @@ impl ExchangeReceiver {
             batch.requests.push(request);
             batch.response_senders.push(response_sender);
         }
-        self.backlog_count = if row_count < MAX_BATCH_ROW_COUNT { 0 } else { self.receiver.len() };
+        self.backlog_count = if row_count < self.max_row_count { 0 } else { self.receiver.len() };
+        self.last_row_count = row_count;
         Some(batch)
+    }
+
+    /// Takes the result and the `duration` of the last batch's transaction.
+    pub fn record_transaction(&mut self, is_committed: bool, duration: Duration) {
+        if is_committed {
+            self.max_row_count = MAX_BATCH_ROW_COUNT.min(2 * self.max_row_count);
+        } else if duration >= SLOW_FAILURE_DURATION {
+            self.max_row_count = self.last_row_count.div_ceil(BATCH_SIZE_FACTOR);
+        }
     }
 }
 
@@ -151,6 +170,30 @@ mod tests {
         let (peak_rate, rate) =
             (simulate_farm(300, commit_duration).await, simulate_farm(10_000, commit_duration).await);
         assert!(peak_rate > 3000 && rate > peak_rate * 8 / 10, "{rate} results/s, with a peak of {peak_rate}");
+    }
+
+    /// The ledger times out with over 5 requests, whose workers repeat them.
+    #[tokio::test(start_paused = true)]
+    async fn batch_that_times_out_is_split() {
+        let ((sender, mut receiver), mut workers) = (create_queue(), tokio::task::JoinSet::new());
+        let sender = Arc::new(sender);
+        for sender in std::iter::repeat_n(sender.clone(), 55) {
+            workers.spawn(async move { while sender.exchange_leases(Default::default()).await.is_err() {} });
+        }
+        tokio::spawn(async move {
+            while let Some(ExchangeBatch { response_senders, .. }) = receiver.receive_batch().await {
+                let is_committed = response_senders.len() <= 5;
+                let duration = if is_committed { Duration::from_millis(10) } else { Duration::from_secs(15) };
+                sleep(duration).await;
+                receiver.record_transaction(is_committed, duration);
+                for sender in response_senders.into_iter().filter(|_| is_committed) {
+                    let _ = sender.send(Ok(ExchangeResponse::default()));
+                }
+                // All workers have repeated their requests before the next batch.
+                sleep(Duration::from_millis(1)).await;
+            }
+        });
+        timeout(Duration::from_mins(10), workers.join_all()).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]

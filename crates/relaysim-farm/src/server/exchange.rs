@@ -133,6 +133,7 @@ async fn commit_batches(
                 ledger.exchange_leases(requests).await
             })
             .await;
+        receiver.record_transaction(result.is_ok(), start_time.elapsed());
         metrics.commit_seconds.observe(start_time.elapsed().as_secs_f64());
         error_sender.send_replace(result.as_ref().err().map(|error| (Instant::now(), format_error(error))));
         match result {
