@@ -8,7 +8,7 @@ use clap::Parser;
 use relaysim_campaign::protocol::{ExchangeRequest, ExchangeResponse, FailureOrigin};
 use relaysim_campaign::{CampaignError, CampaignSpec, Coordinator, ResultSetId, VerifiedBuild, Worker, WorkerOptions};
 use relaysim_farm::{ClientSecurity, FarmClient, PLAIN_HTTP_VARIABLE, RemoteCoordinator, Token, Url};
-use relaysim_format::{BuildId, RunRequest, RunSpec};
+use relaysim_format::{BuildId, RunRequest, RunSpec, TraceHash};
 use relaysim_runner::{Execution, RunnerCommand};
 use std::collections::{BTreeSet, HashMap};
 use std::num::NonZeroUsize;
@@ -113,7 +113,12 @@ impl Coordinator for MockCoordinator {
         // tokio rounds a deadline up to the next millisecond.
         sleep(wall_time.saturating_sub(Duration::from_millis(1))).await;
         workload.busy_us.fetch_add(wall_time.as_micros() as u64, Relaxed);
-        Ok(Execution { wall_time, ..recording.clone() })
+        let mut execution = Execution { wall_time, ..recording.clone() };
+        // Another process of the generator has recorded other seeds, and its second execution must agree.
+        if execution.summary.get_failure().is_none() {
+            execution.summary.trace_hash = TraceHash(fastrand::Rng::with_seed(spec.seed).u128(..));
+        }
+        Ok(execution)
     }
 
     async fn exchange_leases(&self, request: ExchangeRequest) -> Result<ExchangeResponse, CampaignError> {
