@@ -91,9 +91,6 @@ fn is_runtime_resolver(names: &[&str]) -> bool {
 fn classify_string_function(symbol: &str) -> Option<ResolverKind> {
     let mut words = symbol.split('_').filter(|word| !["", "new", "libc", "ifunc", "chk", "l"].contains(word));
     let name = words.next().filter(|_| words.next().is_none())?;
-    if ["memcpy", "memmove"].contains(&name) && !symbol.contains("_chk") {
-        return Some(ResolverKind::CopyFunction);
-    }
     let kinds = [
         (LEAF_STRING_FUNCTIONS, ResolverKind::LeafStringFunction),
         (FRAMED_STRING_FUNCTIONS, ResolverKind::FramedStringFunction),

@@ -133,8 +133,6 @@ pub enum ResolverKind {
     Deferred([u8; 8]),
     /// It selects a string function of glibc that uses only registers.
     LeafStringFunction,
-    /// It selects `memcpy` or `memmove`, which use only registers too.
-    CopyFunction,
     /// It selects a string function of glibc that has a stack frame.
     FramedStringFunction,
 }
