@@ -1,6 +1,5 @@
 //! The real kernel, processor, glibc and std. Nothing here knows about a run.
 
-#[cfg(target_arch = "x86_64")]
 pub mod code;
 #[cfg(target_arch = "x86_64")]
 pub mod decoder;
