@@ -68,7 +68,6 @@ the link. The profile shows small functions of the user's crate, such as a key's
 
 ## Open work
 
-- Compare profile-guided runs on one core, with and without LTO in their training.
 - lld's thin LTO has a cache, with which an edit would optimize only the affected modules. The table of statics needs the object files of that link.
 - The fallback to fat LTO has no test, because no small program is known to crash. Nor has the fallback from fat LTO for a duplicate symbol, or the flag that
   recompiles dependencies when the wrapper's source edits change: each would compile the simulator twice more.
