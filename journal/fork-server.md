@@ -47,7 +47,5 @@ The last three columns are from a quiet virtual machine with 32 AMD EPYC cores. 
 
 ## Open
 
-- The chain's thread parses each summary, with cold caches. It could keep the bytes until the chain ends.
-- A tenth of the executions belong to sampled seeds, with whole excerpts, and half of those start a process.
-- The CLI is compiled at `opt-level = 1`, for the time of its installation.
+- [A later entry](ledger-targets.md) has longer chains, which decode their summaries at the end.
 - The guard's start has over 100 calls of `mprotect`, and is a larger cost than all of the CLI's.

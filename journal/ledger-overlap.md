@@ -52,6 +52,6 @@ while another machine can.
 
 ## Open
 
-- The prune on PostgreSQL misses its 10 s for 10^8 passes. A partition per result set could be dropped instead.
+- [A later entry](ledger-targets.md) moves the deletion on PostgreSQL into the background.
 - A submission decodes about 55,000 shared passes per second (busy), and its client retries meanwhile.
 - The coordinator's 4.6 GiB with 200 uploads were not profiled.

@@ -38,7 +38,7 @@ use std::path::Path;
 use std::time::Duration;
 use tokio_util::sync::CancellationToken;
 
-/// A seed needs about 0.1 ms of the runtime, whose further threads only wake each other (journal/fork-server.md).
+/// A seed needs about 0.1 ms of the runtime, whose further threads only wake each other (journal/ledger-targets.md).
 const JOBS_PER_THREAD: usize = 16;
 
 pub fn execute_command(arguments: Arguments) -> CommandResult {

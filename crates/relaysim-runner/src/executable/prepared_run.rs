@@ -1,7 +1,7 @@
 //! [`Executable::execute_seed`] in three steps, of which only the second needs to lie between two runs.
 //!
 //! A run evicts its supervisor from the processor's caches. So a series of runs costs less if all their requests are
-//! encoded before it, and their summaries decoded after it (journal/fork-server.md).
+//! encoded before it, and their summaries decoded after it (journal/ledger-targets.md).
 
 use super::{Executable, encode_request};
 use crate::{AttemptError, Cancellation, Execution};
