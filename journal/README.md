@@ -14,7 +14,7 @@ For an overview, read [where the time goes](where-the-time-goes.md), [how shards
 | Processes and their state | [statics](statics.md), [statics-detection](statics-detection.md), [relocated-statics](relocated-statics.md), [lazy-static-reads](lazy-static-reads.md), [dead-destructors](dead-destructors.md), [dead-process-memory](dead-process-memory.md), [simulator-tables](simulator-tables.md), [host-clocks](host-clocks.md), [uptime](uptime.md), [programs](programs.md), [locked-releases](locked-releases.md), [file-system](file-system.md), [disks](disks.md) |
 | The network | [network-model](network-model.md), [network-host-independence](network-host-independence.md), [deployments](deployments.md), [recorded-links](recorded-links.md), [udp-offload](udp-offload.md), [tcp-stack](tcp-stack.md), [tcp-congestion](tcp-congestion.md), [simulated-redis](simulated-redis.md) |
 | Fault search | [fault-profile](fault-profile.md), [fault-search](fault-search.md), [fault-triggers](fault-triggers.md), [edge-guards](edge-guards.md), [planted-bug](planted-bug.md), [log-observation](log-observation.md) |
-| Shards | [shard-synchronization](shard-synchronization.md), [shard-assignment](shard-assignment.md), [shard-rounds](shard-rounds.md), [shard-waiting](shard-waiting.md), [shared-state-detection](shared-state-detection.md), [monitors](monitors.md), [shards-on-farm-machines](shards-on-farm-machines.md) |
+| Shards | [shard-synchronization](shard-synchronization.md), [shard-assignment](shard-assignment.md), [shard-rounds](shard-rounds.md), [shard-waiting](shard-waiting.md), [shard-pauses](shard-pauses.md), [shard-targets](shard-targets.md), [shared-state-detection](shared-state-detection.md), [monitors](monitors.md), [shards-on-farm-machines](shards-on-farm-machines.md) |
 | The build | [shadow-workspace](shadow-workspace.md), [asking-cargo](asking-cargo.md), [build-profile](build-profile.md), [compiler-settings](compiler-settings.md), [profile-guided-builds](profile-guided-builds.md), [build-time](build-time.md), [build-retention](build-retention.md), [installation](installation.md) |
 | Campaigns and the ledger | [campaign-ledger](campaign-ledger.md), [campaign-crate](campaign-crate.md), [range-scheduler](range-scheduler.md), [verdict-batches](verdict-batches.md), [ledger-identity](ledger-identity.md), [ledger-limits](ledger-limits.md), [ledger-overlap](ledger-overlap.md), [run-protocol](run-protocol.md), [run-timeout](run-timeout.md), [fork-server](fork-server.md), [failure-cost](failure-cost.md), [input-limits](input-limits.md) |
 | The farm | [farm-throughput](farm-throughput.md), [farm-fault-handling](farm-fault-handling.md), [farm-waiting](farm-waiting.md), [admission-control](admission-control.md), [run-images](run-images.md), [trials](trials.md), [one-store](one-store.md), [old-disks](old-disks.md), [default-tls](default-tls.md), [farm-assumptions](farm-assumptions.md), [etcd-cluster-token](etcd-cluster-token.md) |
