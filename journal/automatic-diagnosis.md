@@ -90,6 +90,12 @@ The third row is the distrusted schedule, unplanned: the first schedule passed o
 The pages also had more faults than necessary. As `shrink` does, the diagnosis undid its last steps where that raised the rate, and the page called the result "necessary faults".
 It now shows the smallest failure, and offers the other schedule for regression tests and rechecks.
 
+With that change (2d7bbb3b), the same two nights took 88 and 34 s, and had the same statuses, the second diagnosis and the same results after the prunes. The four pages had 1, 3, 8 and 3 faults, which
+fail 27, 18, 5 and 1 of 100 new seeds. The two resolved causes were rechecked with larger schedules that fail 79 and 23. The 8 faults are only a local minimum: an earlier night had 3 for that bug.
+
+A second diagnosis first named a false range of builds, because its schedule passed on earlier builds that had the cause through other faults. A diagnosis now stores the campaign since
+which its cause has been unresolved, and a pass from then on makes the range unknown.
+
 A ledger and a profile-guided build of 29d8267f had one full-size `relay-chain` failure, at 174 s with 40 faults. After the upgrade, `farm diagnose` took 719 s with 6 workers and the wide planner.
 The two necessary faults were known after 5 s. Trials that removed or weakened them in vain took 400 s, the rates 220 s, and the branches 45 s.
 Its first capture exceeded 32 MiB. An eighth of that window had 3.6 MB and lost the start of the decisive window, so the length now follows from the measured size.

@@ -61,5 +61,8 @@ These ran from temporary packages, because their builds take 8 to 17 minutes. Ea
 | rathole 0.5.0 | TCP and UDP tunnels under faults, and then a new service through a reload of the configuration | 40 of 40 |
 | shadowsocks-rust 1.25.0, as a release | TCP and UDP under faults, with a 2022 cipher. Its allocator is in its library | 40 of 40 |
 
+The first three rows were repeated at 4199f87f, with 10, 4 and 20 seeds that all passed twice. Without the rotation, both of two seeds failed. At d8cb0cb1, a probe for each socket option of a
+UDP relay passed, as did a lease from the simulated Redis. io_uring is `ENOSYS`.
+
 rathole and shadowsocks-rust had not been tried before. With inotify and the allocator rule in place, neither met an unsimulated call. Their failures
 were all in the build of releases, and that entry lists them.
