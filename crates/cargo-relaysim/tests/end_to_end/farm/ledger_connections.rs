@@ -60,7 +60,7 @@ fn start_pgbouncer(postgresql: &PostgresqlServer, port: u16) -> Process {
 #[test]
 #[ignore = "needs PgBouncer, PostgreSQL"]
 fn four_coordinators_work_with_the_default_settings_of_pgbouncer() {
-    let (mut farm, postgresql, port) = (Farm::new(4), PostgresqlServer::new(), find_free_port());
+    let (mut farm, postgresql, port) = (Farm::new(4).with_diagnosis(), PostgresqlServer::new(), find_free_port());
     let url = format!("postgres://test@127.0.0.1:{port}/postgres");
     let _pgbouncer = start_pgbouncer(&postgresql, port);
     farm.variables.push(("RELAYSIM_LEDGER_URL", url));

@@ -107,7 +107,8 @@ fn member_is_reachable_despite_a_loopback_name_or_a_strict_umask() {
 #[test]
 #[ignore = "needs the replicated stack"]
 fn upgrade_under_load_applies_the_settings_and_requires_credentials() {
-    run_in_namespaces(|mut farm| {
+    run_in_namespaces(|farm| {
+        let mut farm = farm.with_diagnosis();
         let mut stack = Stack::new(&farm);
         let old_path =
             get_repository_root().join("crates/cargo-relaysim/tests/fixtures/previous-stack/replicated-stack.sh");
