@@ -9,7 +9,7 @@ use super::status::describe_failure;
 use super::workers::Worker;
 use super::{Campaign, CampaignState, ResultSet, Scheduler, VerdictQuery};
 use crate::seed_set::to_range;
-use crate::{Batch, CampaignId, Execution, ResultSetId, get_machine_name};
+use crate::{Batch, CampaignId, Execution, ResultSetId, SeedSet, get_machine_name};
 use itertools::Itertools;
 use relaysim_format::{AbandonmentReason, FailureKind, UnconfirmedFailure};
 use serde::{Deserialize, Serialize};
@@ -53,10 +53,20 @@ impl MachineHealth {
     }
 }
 
+/// Returns the seeds whose verdict in `batch` is an execution of `worker_name`. It decodes all passes.
+fn list_own_seeds(batch: &Batch, worker_name: &str) -> SeedSet {
+    let verdicts = batch.decode_verdicts().into_iter().flatten();
+    verdicts.filter(|verdict| verdict.outcome.worker == worker_name).map(|verdict| verdict.seed).sorted().collect()
+}
+
 impl ResultSet {
     pub(super) fn is_quarantined(&self, worker_name: &str) -> bool {
         self.machines.get(worker_name).is_some_and(|health| health.quarantine.is_some())
             || self.machines.get(get_machine_name(worker_name)).is_some_and(|health| health.is_distrusted)
+    }
+
+    fn has_mismatch(&self, worker_name: &str) -> bool {
+        self.machines.get(get_machine_name(worker_name)).is_some_and(|health| !health.mismatch_counts.is_empty())
     }
 
     pub(super) fn has_distrusted_machine(&self) -> bool {
@@ -174,6 +184,7 @@ impl Scheduler {
         batch: &Batch,
         closed_seeds: &[(u64, OpenSeed)],
     ) {
+        let mut own_seeds = None;
         for (seed, OpenSeed { executions, .. }) in closed_seeds {
             let verdict = batch.failures.iter().find(|verdict| verdict.seed == *seed);
             match verdict.and_then(|verdict| Some((verdict, verdict.outcome.failure.as_ref()?))) {
@@ -186,8 +197,11 @@ impl Scheduler {
                 _ => {
                     let completed_executions = executions.iter().filter(|execution| !execution.is_hang());
                     let mut names = Vec::from_iter(completed_executions.map(|execution| &execution.outcome.worker[..]));
-                    // With two executions, the holder need not have run the seed.
-                    names.extend((names.len() == 1).then_some(worker_name));
+                    // With two executions, only the verdict shows whether the holder has run the seed too.
+                    let has_run = names.len() == 1
+                        || (self.get_set(set_id).has_mismatch(worker_name)
+                            && own_seeds.get_or_insert_with(|| list_own_seeds(batch, worker_name)).contains(*seed));
+                    names.extend(has_run.then_some(worker_name));
                     if !names.iter().map(|name| get_machine_name(name)).all_equal() {
                         names.into_iter().for_each(|name| self.record_confirmation(set_id, name));
                     }

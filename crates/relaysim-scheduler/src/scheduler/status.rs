@@ -54,7 +54,10 @@ pub(super) fn describe_failure(Execution { outcome, bundle_key, .. }: &Execution
 impl ResultSet {
     /// Returns a saved failure of the open `seed`. A hang ranks last.
     fn find_unconfirmed_failure(&self, seed: u64, open_seed: &OpenSeed) -> Option<UnconfirmedFailure> {
-        let executions = open_seed.executions.iter().filter(|execution| !execution.is_verdict);
+        // A late report can repeat a hang that the verdict has overruled, and whose bundle was therefore deleted.
+        let is_overruled = |execution: &Execution| execution.is_hang() && open_seed.has_verdict();
+        let executions =
+            open_seed.executions.iter().filter(|execution| !execution.is_verdict && !is_overruled(execution));
         executions.sorted_by_key(|execution| execution.is_hang()).find_map(describe_failure).or_else(|| {
             let Resolution::Mismatch(pair) = resolve_seed(&open_seed.executions, self.get_requirement(seed, open_seed))
             else {

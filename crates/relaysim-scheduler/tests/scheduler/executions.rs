@@ -227,6 +227,18 @@ fn hang_after_the_end_of_a_campaign_is_audited() {
 }
 
 #[test]
+fn late_hang_of_a_decided_seed_is_no_unconfirmed_failure() {
+    let fixture = Fixture::new(EXPIRED_LEASES);
+    let campaign = fixture.submit_seeds("7");
+    let id = fixture.acquire_leases("slow", 1)[0].id;
+    fixture.pass_available_seeds("b");
+    fixture.send_result("slow", id, create_saved_failure("slow", FailureKind::Hang));
+    fixture.cancel_campaign(&campaign);
+    assert_eq!(fixture.read_verdicts(&campaign), [(7, "b".into())]);
+    assert_eq!(fixture.read_status(&campaign).abandoned_seeds, []);
+}
+
+#[test]
 fn cancelled_campaign_names_two_passes_that_differ() {
     let fixture = Fixture::new(LONG_LEASES);
     let campaign = fixture.submit_sampled_seeds("7");

@@ -558,3 +558,24 @@ fn seed_counts_against_a_worker_again_only_after_it_was_reopened() {
         assert_eq!(fixture.list_quarantined_workers(&campaign).len(), usize::from(is_reopened));
     }
 }
+
+#[test]
+fn third_execution_that_others_confirm_ends_a_streak_of_mismatches() {
+    for (verdict_worker, expected_count) in [(FAULTY.0, 0), (HEALTHY[1].0, 1)] {
+        let fixture = Fixture::new(LONG_LEASES);
+        let campaign = fixture.submit_sampled_seeds("0..20");
+        let record_mismatch = |index: usize| {
+            assert_eq!([HEALTHY[index % 2], FAULTY].map(|worker| fixture.execute_seeds(worker, 1)), [1, 1]);
+        };
+        (0..9).for_each(record_mismatch);
+        for (worker, _) in HEALTHY {
+            let id = fixture.acquire_leases(worker, 1)[0].id;
+            fixture.send_result(worker, id, create_provisional(create_outcome(worker)));
+        }
+        let task = fixture.acquire_leases(FAULTY.0, 1).remove(0);
+        assert_eq!(task.get_executions().len(), 2);
+        assert!(fixture.send_result(FAULTY.0, task.id, create_pass(task.id.seed, verdict_worker)));
+        record_mismatch(9);
+        assert_eq!(fixture.read_status(&campaign).quarantined_workers.len(), expected_count);
+    }
+}

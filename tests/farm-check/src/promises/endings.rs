@@ -30,9 +30,11 @@ pub(super) fn check_ending(index: &Index, campaign: &Campaign, violations: &mut 
         });
         let key = entry["unconfirmed_failure"]["bundle"].as_str();
         let is_shown = key.is_some_and(|key| index.evidence.has_bundle(campaign, key));
-        violations.check_promise(Promise::UnconfirmedFailure, is_shown || !has_saved_failure, || {
-            format!("campaign {id} lacks the saved failure or its bundle in {entry}")
-        });
+        violations.check_promise(
+            Promise::UnconfirmedFailure,
+            is_shown || (key.is_none() && !has_saved_failure),
+            || format!("campaign {id} lacks the saved failure or its bundle in {entry}"),
+        );
     }
     violations.check_promise(Promise::Completeness, has_valid_state(index, campaign, &reasons), || {
         format!("campaign {id} has the status {status}")

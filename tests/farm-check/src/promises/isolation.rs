@@ -69,12 +69,12 @@ pub(super) fn check_worker_names(index: &Index, violations: &mut Violations) {
             let session_ids = [earlier, later].map(|request| request.body.worker.session_id);
             // The stored heartbeat of an idle worker can be half a lease duration old.
             let min_interval_ms = response.body.lease_duration.as_millis() as u64 / 2;
+            // The earlier request can be committed after the process of the later one has exited.
+            let end_index = response.index.max(earlier_response.index);
             let is_valid = session_ids[0] == session_ids[1]
                 || response.time_ms.max(earlier_response.time_ms)
                     >= index.timeline.get_time_ms(earlier.index) + min_interval_ms
-                || session_ids
-                    .iter()
-                    .any(|id| exit_indexes.get(id).is_some_and(|exit_index| *exit_index < response.index));
+                || session_ids.iter().any(|id| exit_indexes.get(id).is_some_and(|exit_index| *exit_index < end_index));
             violations.check_promise(Promise::WorkerName, is_valid, || {
                 format!("two live processes had the name {worker} in requests {} and {}", earlier.index, later.index)
             });

@@ -321,6 +321,11 @@ const CORRUPTIONS: &[Corruption] = &[
         append_late_pass(evidence);
     }),
     (Mismatch, append_uploaded_failure),
+    (Mismatch, |evidence| append_conflict_of_hangs(evidence, [1, 2])),
+    (UnconfirmedFailure, |evidence| {
+        evidence.campaigns[0].status["abandoned_seeds"] =
+            json!([{ "seed": NEW_SEED, "unconfirmed_failure": { "bundle": "key" } }]);
+    }),
     (WorkerName, |evidence| {
         (0..2).for_each(|_| _ = append_exchange(evidence, WORKER));
         append_exchange(evidence, WORKER).request.body.worker.session_id = 1;
@@ -360,6 +365,16 @@ const VALID_EDITS: &[Corruption] = &[
         append_late_pass(evidence);
     }),
     (Mismatch, append_conflict),
+    (Mismatch, |evidence| append_conflict_of_hangs(evidence, [1, 1])),
+    // A request can be committed after the next process has exited.
+    (WorkerName, |evidence| {
+        (0..2).for_each(|_| _ = append_exchange(evidence, "other"));
+        append_exchange(evidence, WORKER).response.as_mut().unwrap().index += 6;
+        for is_exiting in [false, true] {
+            let request = &mut append_exchange(evidence, WORKER).request.body;
+            (request.worker.session_id, request.is_exiting) = (1, is_exiting);
+        }
+    }),
     (ExitCode, append_conflict),
     (Mismatch, |evidence| {
         append_late_pass(evidence);
@@ -440,6 +455,16 @@ fn create_hang(wall_seconds: f64) -> Execution {
     let mut execution = create_execution(WORKER);
     (execution.outcome.summary.failure, execution.outcome.wall_seconds) = (create_failure("hang"), wall_seconds);
     execution
+}
+
+/// Shows a mismatch after two late hangs with different hashes.
+fn append_conflict_of_hangs(evidence: &mut Evidence, event_counts: [u64; 2]) {
+    for (trace_hash, event_count) in (0..).zip(event_counts) {
+        let mut hang = create_hang(5.0);
+        (hang.outcome.summary.trace_hash, hang.outcome.summary.event_count) = (trace_hash, event_count);
+        append_attempt(evidence, WORKER, PASSING_SEED, Content::Execution(hang));
+    }
+    show_conflict(evidence, PASSING_SEED);
 }
 
 fn append_overruling_hang(evidence: &mut Evidence) {
