@@ -63,8 +63,21 @@ It reached about 87,000 seeds on three builds.
 | With those corrections, trials and hosts | 15,051 | 0 |
 | With the revocation of needless duplicates too | 39,181 | 0 |
 
+## 100,000 seeds of one build
+
+A build just after 3ad608b5 ran them in 138 s on 200 workers, with a mean of 0.26 s. 99,994 passed, and none had a lost, second or wrong verdict. The schedules of the six failures
+reproduced them on a later build that printed its history, so each cause was read there.
+
+| Failure | Seeds | Wrong | Cause | Fix |
+| --- | --- | --- | --- | --- |
+| `UnconfirmedFailure` | 34497, 45249 | The farm | A hang was recorded with its upload. A completed execution overruled it, and its bundle was deleted. Its worker's late report then reopened the seed, and the stopped campaign listed a decided seed as not run, with that bundle | The hang of a decided seed is no unconfirmed failure. An active campaign still compares it. The checker now requires every shown bundle, also beside a pass |
+| `Quarantine` | 2234 | The farm | Two passes had no bundles, so the holder ran the seed a third time, with an equal hash. That did not count as its confirmation, and ten mismatches around it quarantined the machine | The scheduler reads the verdict's worker. It decodes passes for that only while a mismatch counts against the holder |
+| `Mismatch` | 17798, 75650 | The checker | Two late hangs had equally many events and different hashes. Each alone can be a prefix of the verdict, and the checker compared them only with that | Such a pair is a cause |
+| `WorkerName` | 90196 | The checker | A dead process's request was committed after its successor had exited | An exit counts until the later of the two responses |
+
 ## Open
 
 - No single build has passed 100,000 seeds.
+- The repeated report of an overruled hang still costs an execution, and a mismatch with it could name its deleted bundle. No seed has shown that.
 - [The independent check](ledger-check.md) added runs on several cores and two result sets of one spec, and tightened the checker. It lists what remains.
 - The simulation has no SQL, clients, pruning or run timeouts, and no comparison between result sets or with one shard.

@@ -42,14 +42,14 @@ All ran on one machine at a load average of 45 to 90, with diagnosis on, leases 
 | Those, two under qemu and two defective ones | SQLite | Planner and coordinator killed; all healthy workers paused; prunes, which deleted 29 of 43 campaigns | 6,360 | 781 | 3; 7 | 115 | 3 s | 0 |
 | 400 of the generator | The stack | A worker process, a coordinator and the primary killed | 308,000 | | 0; 15 | 51,261 | 14 s | 0 |
 | 1,000 of the generator | SQLite | A worker process and the coordinator killed, paused and cut off | 1,010,000 | | 0; 15 | 69,631 | 8 s | 0 |
-P3ROW
+| The same | The stack | Those; the primary killed, paused and cut off; a standby and all members killed | 2,016,000 | | 0; 16 | 435,621 | 48 s | 0 |
 
-**These are not the farm's peak.** The machine limited the generator to at most 13,000 verdicts/s. Its workers cannot plan, so each of their diagnoses failed after five attempts, as documented.
+**These are not the farm's peak.** The machine limited the generator to 13,000 verdicts/s on SQLite. Its workers cannot plan, so each of their diagnoses failed after five attempts, as documented.
 Only [the run on real machines](farm-limit.md) has both the peak and real diagnoses.
 
 ## Findings
 
-No promise about verdicts or saved data was broken.
+These runs broke no promise about verdicts or saved data. [The simulation](farm-simulation.md#100000-seeds-of-one-build) found two further defects.
 
 | Finding | Cost | Result |
 | --- | --- | --- |
@@ -68,7 +68,7 @@ No promise about verdicts or saved data was broken.
 
 ## Regression cases
 
-The 22 cases of earlier releases' bugs in campaigns and the 26 in their operation all hold, with their controls and with diagnosis on. LARGE Five needed a change of their set-up, and none of its expectation:
+The 23 cases of earlier releases' bugs in campaigns and the 26 in their operation all hold, with their controls and with diagnosis on. Five needed a change of their set-up, and none of its expectation:
 
 | Cases | Change |
 | --- | --- |
