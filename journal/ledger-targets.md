@@ -102,4 +102,6 @@ SQL inserted the 10^8 passes as 150,000 rows. The page of 36,000 failures took 4
 - A campaign still waits a lease duration for a lost worker. That is deliberate: a paused worker can hold a failure, and a client that has exited cannot report the mismatch.
 - A page or a report decodes about 13,000 failures per second, so a campaign with over 130,000 exceeds 10 s. Totals per cause would remove that.
 - A row that was written before the column `seed_blocks` is still selected by its bounds. A submission that overlaps a result set reads rows by their bounds too, outside the lock.
+- By reading, and not reproduced: a quarantine has a lookup of the same kind. It decodes every merged row of over 32 machines under the lock, which could exceed a transaction's timeout
+  after millions of seeds of a few seconds each. It should proceed in pages, over several transactions.
 - The coordinator peaks at 2.0 to 2.7 GiB while 200 builds are uploaded.
