@@ -16,7 +16,7 @@ For an overview, read [where the time goes](where-the-time-goes.md), [how shards
 | Fault search | [fault-profile](fault-profile.md), [fault-search](fault-search.md), [fault-triggers](fault-triggers.md), [edge-guards](edge-guards.md), [planted-bug](planted-bug.md), [log-observation](log-observation.md) |
 | Shards | [shard-synchronization](shard-synchronization.md), [shard-assignment](shard-assignment.md), [shard-rounds](shard-rounds.md), [shard-waiting](shard-waiting.md), [shard-pauses](shard-pauses.md), [shard-targets](shard-targets.md), [shared-state-detection](shared-state-detection.md), [monitors](monitors.md), [shards-on-farm-machines](shards-on-farm-machines.md) |
 | The build | [shadow-workspace](shadow-workspace.md), [asking-cargo](asking-cargo.md), [build-profile](build-profile.md), [compiler-settings](compiler-settings.md), [profile-guided-builds](profile-guided-builds.md), [build-time](build-time.md), [build-retention](build-retention.md), [installation](installation.md) |
-| Campaigns and the ledger | [campaign-ledger](campaign-ledger.md), [campaign-crate](campaign-crate.md), [range-scheduler](range-scheduler.md), [verdict-batches](verdict-batches.md), [ledger-identity](ledger-identity.md), [ledger-limits](ledger-limits.md), [ledger-overlap](ledger-overlap.md), [run-protocol](run-protocol.md), [run-timeout](run-timeout.md), [fork-server](fork-server.md), [failure-cost](failure-cost.md), [input-limits](input-limits.md) |
+| Campaigns and the ledger | [campaign-ledger](campaign-ledger.md), [campaign-crate](campaign-crate.md), [range-scheduler](range-scheduler.md), [verdict-batches](verdict-batches.md), [ledger-identity](ledger-identity.md), [ledger-limits](ledger-limits.md), [ledger-overlap](ledger-overlap.md), [ledger-targets](ledger-targets.md), [run-protocol](run-protocol.md), [run-timeout](run-timeout.md), [fork-server](fork-server.md), [failure-cost](failure-cost.md), [input-limits](input-limits.md) |
 | The farm | [farm-throughput](farm-throughput.md), [farm-fault-handling](farm-fault-handling.md), [farm-waiting](farm-waiting.md), [admission-control](admission-control.md), [run-images](run-images.md), [trials](trials.md), [one-store](one-store.md), [old-disks](old-disks.md), [default-tls](default-tls.md), [farm-assumptions](farm-assumptions.md), [etcd-cluster-token](etcd-cluster-token.md) |
 | Debugging and reports | [shrinking](shrinking.md), [wide-search](wide-search.md), [branches](branches.md), [snapshots](snapshots.md), [trace-regeneration](trace-regeneration.md), [replay-diagnosis](replay-diagnosis.md), [task-lists](task-lists.md), [tls-secrets](tls-secrets.md), [automatic-diagnosis](automatic-diagnosis.md), [regression-checks](regression-checks.md), [cause-history](cause-history.md), [cause-sites](cause-sites.md), [value-comparison](value-comparison.md), [paired-comparison](paired-comparison.md) |
 | Speed: measurements | [where-the-time-goes](where-the-time-goes.md), [one-core-limits](one-core-limits.md), [production-cliffs](production-cliffs.md), [untuned-programs](untuned-programs.md), [benchmark-harness](benchmark-harness.md), [baseline](baseline.md), [release-speed](release-speed.md), [cost-of-fixes](cost-of-fixes.md) |

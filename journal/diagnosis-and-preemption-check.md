@@ -47,6 +47,6 @@ The repeated write to etcd tolerates one timeout of the test's own set-up. These
 
 ## Open work
 
-- Run the checker's faults with diagnoses on.
+- [A later check](promise-check.md) has run the faults with diagnoses.
 - Run `compare-shards` on `tcp_system` with new seeds after each change of the executor.
 - Not tried: S3, `prune --include-failures` during a diagnosis, run images of dynamically linked builds, and releases from git or a registry.
