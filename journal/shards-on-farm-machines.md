@@ -55,7 +55,7 @@ saved schedule with 1, 2 and 3. **The status, cause, end time and hash were equa
 **Each mean is under 60 s, and the geometric mean is 4.5x. `udp-system` misses its 3x, and `datacenter_links` its 2x.**
 
 25 such machines ran 60 pairs of a program and a new seed, in the order 8 shards; 7153d485 and one shard of 03a335bc at once, on two cores; 8 shards. Both commits had `--pgo`, and the 12,000 viewers `--release`.
-`all_faults` had its own training in 03a335bc, and that of `relay-chain` in 7153d485. `tcp-proxy` ran without the access history, as it has since 39152ddd. The CLI was a debug build, in which the summary of a relay system costs 7153d485 about 0.3 s.
+`all_faults` had its own training in 03a335bc, and that of `relay-chain` in 7153d485. `tcp-proxy` ran without the access history, as it has since 39152ddd. The relay systems ran with it, which cost `udp-system` 3 to 4% on one shard. The CLI was a debug build, in which the summary of a relay system costs 7153d485 about 0.3 s.
 All runs passed, and the two sharded runs of each seed had one hash.
 
 | Program | 7153d485 (s) | One shard (s) | Its speed | 8 shards (s) | Ratio of the means | With under 2% of steal time | Computing, exchanging, waiting (%) |
