@@ -155,8 +155,11 @@ fn logged_accesses_change_neither_hashes_nor_failures() {
         expected.stdout
     );
     let build_path = project.root.join("build");
-    let build_id = &get_field_values(&expected, "build_id")[0];
-    fs::copy(project.root.join(".relaysim/builds").join(build_id.as_str().unwrap()), &build_path).unwrap();
+    let copy_build = |output: &CommandOutput| {
+        let build_id = &get_field_values(output, "build_id")[0];
+        fs::copy(project.root.join(".relaysim/builds").join(build_id.as_str().unwrap()), &build_path).unwrap();
+    };
+    copy_build(&expected);
 
     let training_path = relaysim_build::write_site_training_build(&build_path).unwrap().unwrap();
     let request = RunRequest::new(RunSpec { test: "reads_entries".into(), ..RunSpec::default() });
@@ -177,4 +180,11 @@ fn logged_accesses_change_neither_hashes_nor_failures() {
     };
     assert_eq!(list_results(&output), list_results(&expected));
     output.assert_contains("a stub has logged");
+
+    // With edge guards, the history's own branches would change the generated faults.
+    fs::remove_file(&build_path).unwrap();
+    copy_build(
+        &project.append_to_file("tests/sessions.rs", GENERATING_TEST).run_campaign(&["reads_entries", "--seeds=1"]),
+    );
+    assert_eq!(relaysim_build::write_site_training_build(&build_path).unwrap(), None);
 }

@@ -31,6 +31,7 @@ const TRAP_SECTION: &str = ".relaysim_sites";
 const PREFETCH_SECTION: &str = ".relaysim_prefetch_sites";
 /// Parts of the names of functions that read the log, or that a signal handler executes before it saves a stub's registers.
 const UNLOGGED_NAMES: [&str; 5] = ["access_history", "access_record", "access_training", "access_log", "_guard5traps"];
+const EDGE_GUARD_SECTION: &str = "__sancov_guards";
 const PAGE_SIZE: usize = 4096;
 
 /// Returns the path in `directory` that caches the sites that `spec` selects in the build at `path`.
@@ -39,7 +40,7 @@ pub fn locate_selected_sites(directory: &Path, path: &Path, spec: &RunSpec) -> R
     Ok(directory.join(hash_to_file_name(key)).with_extension("sites"))
 }
 
-/// Writes the copy for training beside the build at `path`. Returns `None` unless that is for x86-64.
+/// Writes the copy for training beside the build at `path`. Returns `None` unless that is for x86-64, and has no edge guards.
 ///
 /// A run of the copy has no verdict. It sends the indices of the selected sites as its profile.
 pub fn write_site_training_build(path: &Path) -> Result<Option<PathBuf>, BuildError> {
@@ -66,7 +67,9 @@ fn write_copy(path: &Path, extension: &str, contents: &[u8]) -> io::Result<PathB
 
 /// The stubs need tens of megabytes, so they get a new segment, which the unwinder does not know.
 fn create_training_build(contents: &[u8]) -> io::Result<Option<Vec<u8>>> {
-    if object::File::parse(contents).map_err(io::Error::other)?.architecture() != Architecture::X86_64 {
+    let file = object::File::parse(contents).map_err(io::Error::other)?;
+    // Branches of the history are inlined into the user's crates, where their guards would become automatic triggers.
+    if file.architecture() != Architecture::X86_64 || file.section_by_name(EDGE_GUARD_SECTION).is_some() {
         return Ok(None);
     }
     // The cache model must see the prefetches, so they can be moved, and keep their hint.
