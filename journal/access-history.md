@@ -41,7 +41,7 @@ It is skipped if the first training run had under 65,536 polls.
 | `relay-chain` | 297 | 1.7 | 0.06 | 3 | 0.93 in the prototype; not enabled |
 
 The history is enabled if the sites predict one miss per segment and one per 1,000 accesses. `tcp-proxy` passed the first condition alone, because it has few polls.
-The counts are the prototype's, and the speeds are user time of two processes that took turns on one core of family 25, model 17. All trace hashes were equal, also with 4 shards and under QEMU.
+The counts are the prototype's, and the speeds are user time of two processes that took turns on one core of family 25, model 17. All trace hashes of these programs were equal, also with 4 shards and under QEMU.
 
 With `--pgo` and the first constants, `srtp-forwarder` was 1.28 times as fast as without, and `quic-chain` 1.10 times. [The final figures](one-core-limits.md#result) are against 7153d485.
 The records take 4 to 32 MiB per shard.
@@ -65,13 +65,17 @@ The records take 4 to 32 MiB per shard.
 
 ## Wrong guesses
 
+- **That a prefetch cannot change a run.** `udp-system` drew other faults with the history, from its first one on. The send and receive paths are inlined into the user's crates, and have
+  [edge guards](edge-guards.md) there, so the history's branches were most likely new edges for automatic triggers. Each build still replayed, but a record's contents could have decided a trigger.
+  A build with edge guards now has no history. None of the eight programs has guards, which is why their equal hashes showed nothing.
 - **That exact lines would replace the heuristics.** The last row lost, and `relay-chain` had 0.80. A record is one more cold line before the first prefetch, whereas a working set is in the slot.
 - **That all programs would gain.** A prefetch still needs its page walk, so one predicted line per segment only pays for the record.
 - `segment-cache` has five predicted misses per segment, and gains nothing. Training logs every poll, so it probably credits lines that recur only within one request. That was not verified.
 
 ## Open work
 
+- A test with automatic triggers has no history. It could have one if the inlined paths called the history without a branch, and only through functions of the core.
 - Only `--pgo` builds have a history. A run could select the sites itself, at about 2 s and 20 MB of stubs.
 - An indirect call through the heap, and a function of under five bytes, cannot log. `srtp-forwarder` still has 8% in two loads of a replay detector, perhaps because its first record is full.
 - A training run that logs with the real duty cycle would disable the history of `segment-cache`.
-- The gain with several shards, and on other processors than AMD's family 25, was not measured.
+- The gain with several shards, and on other processors than AMD's family 25, was not measured. On its model 1, the two programs gained 1.10 and 1.05 against 7153d485, instead of 0.96 and 0.97.

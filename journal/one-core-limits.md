@@ -2,7 +2,66 @@
 
 ## Result
 
-The targets against 7153d485 were 1.2x for the geometric mean of eight programs with none slower, 1.15x for `relay-chain`, and 3x the fastest peer. **All three are missed.**
+The targets against 7153d485 were 1.2x for the geometric mean of eight programs with none slower, 1.15x for `relay-chain`, and 3x the fastest peer. On the farm's processor
+the figures are **1.17x, 1.10x, and 2.6x and 3.0x**, so all but the last are missed. On an older model the mean is 1.04x, and two programs are slower.
+
+All builds have `--pgo`, full size and the seeds 9411 to 9413, and all runs passed. Times include system time.
+
+| Program | Virtual s | 7153d485 (ns per delivery) | New | Model 17 | Farm machines | Model 1 | What stands in the way |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `relay-chain` | 600 | 873, 863, 880 | 807, 796, 784 | **1.10** | 1.10 | 1.00 | Prefetches that wait for page walks, 18%; tables keyed by a sequence number |
+| `tcp-proxy` | 600 | 910, 968, 1,057 | 899, 895, 1,046 | 1.03 | 0.98 | 0.94 | Copies into cold buffers, 31% |
+| `video-fanout` | 100 | 2,176, 2,059, 2,117 | 1,723, 1,517, 1,593 | 1.31 | 1.31 | 0.96 | The oldest element of each cache, which moves with every packet |
+| `signalling` | 200 | 2,877, 2,509, 2,883 | 2,536, 2,193, 2,594 | 1.13 | 1.10 | 1.17 | serde |
+| `srtp-forwarder` | 200 | 5,365, 5,435, 5,262 | 4,031, 4,078, 4,233 | 1.30 | 1.36 | 1.10 | SHA-1 and AES, about 40% |
+| `quic-chain` | 200 | 15,504, 15,545, 16,615 | 13,167, 12,961, 14,297 | 1.18 | 1.24 | 1.05 | Loading each connection, 10% |
+| `segment-cache` | 200 | 2,234, 2,314, 2,722 | 2,085, 2,254, 2,771 | 1.02 | 1.08 | 1.07 | Copies, 18%; short-lived blocks of hyper |
+| `voice-rooms` | 200 | 2,056, 2,024, 1,827 | 1,551, 1,446, 1,335 | 1.36 | 1.32 | 1.00 | |
+| **Geometric mean** | | | | **1.17** | **1.18** | **1.04** | |
+
+| Column | Method |
+| --- | --- |
+| Model 17 | A busy VM of AMD's family 25. Both commits took turns of 50 ms on one core. The build is 03a335bc, without the history of `tcp-proxy` and `signalling`, as 39152ddd decides |
+| Farm machines | [Whole runs](shards-on-farm-machines.md#second-measurement) of that build, with other seeds. `signalling` had its history |
+| Model 1 | 28 concurrent runs of 120 to 160 virtual seconds on a 32-vCPU VM of family 25, with a later commit. Single seeds gave 0.83 to 1.25 |
+
+| Model 17, three rounds | 7153d485 | New | turmoil-net | Against it |
+| --- | --- | --- | --- | --- |
+| `nightly`, `--release`, ns per delivery, in turns of 100 ms | 579, 693, 766 | 448, 528, 706 | 1,235, 1,386, 1,517 | **2.6x** (2.1 to 2.8) |
+| `media` | 214, 206, 273 | 229, 228, 292 | 717, 682, 834 | **3.0x** (2.9 to 3.1) |
+| Small `relay-chain`, `--pgo`, ms per seed | 94.2, 88.7, 78.3 | 99.8, 93.4, 85.1 | | |
+| The same with the quick profile | 103.3, 115.7, 135.9 | 109.8, 123.1, 145.3 | | |
+
+Five alternating whole runs gave `nightly` 2.4 to 3.9x, and `media` 2.7 to 4.5x. Model 1 had [1.9x and 2.0x](#first-pass), and was not measured again. **Small runs are 6% slower than at 7153d485.**
+
+## Second pass
+
+It started from 1.08x on model 17, in short runs. So the first pass's 1.00x was mostly its machine: the `T1` hint gives `video-fanout` 1.34x on model 17, and that gain does not appear on model 1.
+
+| Attempt | Speed |
+| --- | --- |
+| **[The access history](access-history.md)**, with `--pgo` | `srtp-forwarder` 1.28, `quic-chain` 1.10, `voice-rooms` 1.05, `video-fanout` 1.00 |
+| Training with LTO again | `tcp-proxy` 0.999 (0.995 to 1.003). Without it, LLVM reports no function without a profile, and the hot text differs by 0.3% |
+| Vector loops instead of `rep movsb`; also instead of `rep stosb` | 0.99 to 1.01 on the three TCP programs |
+| Copies of up to 64 bytes inside the stub of `memcpy` (378096e9, reverted) | `signalling` 1.015, `segment-cache` 1.00, `quic-chain` 1.00 |
+| `-use-iterative-bfi-inference`, because the relays' loops were in the cold section | `srtp-forwarder` 0.998, with the same shares of the sections |
+| Small runs: prefetching the next ticks' timers in every tick; no heap scan; an earlier scan; no prefetch of tasks | 1.01; 1.02; 0.96; 1.01, where equal variants differ by 0.01 |
+
+Huge pages for the code were not tried: the hot code has 56 to 112 pages, which the TLB holds, and [the hosts' pages are small](speed.md#the-pages-are-small).
+
+The profiles of both commits, taken at the same time on one core, show what the new features cost, in percent of the time at 7153d485:
+
+| Cost | `tcp-proxy` | `segment-cache` | Small `relay-chain` | `media` |
+| --- | --- | --- | --- | --- |
+| A hash chain per host | 1.1 | 0.8 | 1.5 | 7.2, mostly a wait for the payload that moved here |
+| A random stream per packet | 1.3 | 0.9 | 0.5 | 1.6 |
+| The order of arrivals | 0.3 | 0.1 | 0.5 | 3.6 |
+| Preemption points, without the flag that each atomic operation tests | | 0.5 | 0.7 | |
+| No edge guards | -0.6 | -1.3 | -2.7 | -1.2 |
+
+Shards need the first three, and none has an instruction that could be removed alone. `tcp-proxy`'s copies move about 17 GB/s of cold lines, by an estimate of three streams per segment.
+
+## First pass
 
 The build is ef3271dd with the [twelve lines](#attempts) and a few unrelated commits. Each program has its own `--pgo` build, and ran at full size for 600 virtual seconds with the
 new seeds 9411 to 9413, on a 32-vCPU EPYC VM (family 25, model 1). The two commits ran side by side and exchanged their vCPUs each second. Up to 28 runs were active, and the
@@ -105,9 +164,8 @@ The main wrong guess was that a tick with five packets starves the prefetchers, 
 
 ## Open work
 
-1. Measure the eight programs with `--pgo` on model 17, and `tcp-proxy` again on model 1. Repeat the attempts on model 1, where the gains did not appear; the hint and the length of a future's ends could depend on the model.
-2. `srtp-forwarder` and `quic-chain` are slower than at 7153d485 although they have no edge guards, and are mostly their own code. Compare the `--pgo` profiles of both commits, which was not done.
-3. Recipes from a training run were not built. The prototype single-steps for minutes, and the twelve lines have taken its remaining gain on `voice-rooms`; `relay-chain` might still gain 7%.
-   Protecting the heap during a sampled poll would give exact addresses without a decoder.
-4. A small quick run is 6% slower than at 7153d485. A switch of threads is 3.7% of a small run, for `wrfsbase` and the floating-point state.
-5. The stubs that clear registers after libc's string functions are 0.7 to 1.5%. A copy of up to 64 bytes could bypass them.
+1. Find why the hint and the long ends of futures gain nothing on model 1, with switches in one process. Its 28 concurrent runs may be limited by the bandwidth of memory.
+2. `relay-chain` lacks 5%. Its largest single costs are the slot of an aborted task (2.2%) and of a woken one (1.5%), and the retransmit table (2.6%).
+3. A small run is 6% slower than at 7153d485. The table above explains half of the gross loss. A switch of threads is 3.7%, for `wrfsbase` and the floating-point state.
+4. `nightly` has 12% in its own state per node. The access history would predict that, but only `--pgo` builds have one.
+5. In `video-fanout`, a fifth of the samples are in the section for cold code, even without edge guards. Which pass loses the counts is unknown.
