@@ -66,7 +66,7 @@ The records take 4 to 32 MiB per shard.
 ## Wrong guesses
 
 - **That a prefetch cannot change a run.** `udp-system` drew other faults with the history, from its first one on. The send and receive paths are inlined into the user's crates, and have
-  [edge guards](edge-guards.md) there, so the history's branches were most likely new edges for automatic triggers. Each build still replayed, but a record's contents could have decided a trigger.
+  [edge guards](edge-guards.md) there, so the history's branches were new edges for automatic triggers: under one schedule of 14,410 faults, the hashes were equal. Each build still replayed, but a record's contents could have decided a trigger.
   A build with edge guards now has no history. None of the eight programs has guards, which is why their equal hashes showed nothing.
 - **That exact lines would replace the heuristics.** The last row lost, and `relay-chain` had 0.80. A record is one more cold line before the first prefetch, whereas a working set is in the slot.
 - **That all programs would gain.** A prefetch still needs its page walk, so one predicted line per segment only pays for the record.

@@ -166,6 +166,6 @@ The main wrong guess was that a tick with five packets starves the prefetchers, 
 
 1. Find why the hint and the long ends of futures gain nothing on model 1, with switches in one process. Its 28 concurrent runs may be limited by the bandwidth of memory.
 2. `relay-chain` lacks 5%. Its largest single costs are the slot of an aborted task (2.2%) and of a woken one (1.5%), and the retransmit table (2.6%).
-3. A small run is 6% slower than at 7153d485. The table above explains half of the gross loss. A switch of threads is 3.7%, for `wrfsbase` and the floating-point state.
+3. A small run is 6% slower than at 7153d485. The table above explains only a part of that. A switch of threads is 3.7%, for `wrfsbase` and the floating-point state.
 4. `nightly` has 12% in its own state per node. The access history would predict that, but only `--pgo` builds have one.
 5. In `video-fanout`, a fifth of the samples are in the section for cold code, even without edge guards. Which pass loses the counts is unknown.
