@@ -22,4 +22,4 @@ For an overview, read [where the time goes](where-the-time-goes.md), [how shards
 | Speed: measurements | [where-the-time-goes](where-the-time-goes.md), [one-core-limits](one-core-limits.md), [production-cliffs](production-cliffs.md), [untuned-programs](untuned-programs.md), [benchmark-harness](benchmark-harness.md), [baseline](baseline.md), [release-speed](release-speed.md), [cost-of-fixes](cost-of-fixes.md) |
 | Speed: changes | [speed](speed.md), [turn-speed](turn-speed.md), [network-fast-path](network-fast-path.md), [network-cliffs](network-cliffs.md), [arrival-sort](arrival-sort.md), [fine-resolution](fine-resolution.md), [video-speed](video-speed.md), [quic-speed](quic-speed.md), [fast-cryptography](fast-cryptography.md), [tcp-speed](tcp-speed.md), [tcp-proxy-speed](tcp-proxy-speed.md), [tcp-data-blocks](tcp-data-blocks.md), [channel-storage](channel-storage.md), [large-block-reuse](large-block-reuse.md), [thread-switches](thread-switches.md), [inspection-speed](inspection-speed.md), [dead-block-templates](dead-block-templates.md) |
 | Speed: prefetching | [prefetch-hint](prefetch-hint.md), [access-history](access-history.md), [working-set-prefetch](working-set-prefetch.md), [flow-state-prefetch](flow-state-prefetch.md), [hash-table-prefetch](hash-table-prefetch.md), [process-prefetch](process-prefetch.md), [load-history](load-history.md) |
-| Checks of the product | [full-night](full-night.md), [sharded-night](sharded-night.md), [farm-limit](farm-limit.md), [thousand-machine-campaign](thousand-machine-campaign.md), [farm-fault-check](farm-fault-check.md), [farm-simulation](farm-simulation.md), [ledger-check](ledger-check.md), [promise-check](promise-check.md), [shards-and-preemption-check](shards-and-preemption-check.md), [diagnosis-and-preemption-check](diagnosis-and-preemption-check.md), [verdict-and-hash-check](verdict-and-hash-check.md), [first-release-check](first-release-check.md), [compatibility-check](compatibility-check.md), [manual-check](manual-check.md), [debugging-trial](debugging-trial.md), [published-crates](published-crates.md), [third-party-examples](third-party-examples.md), [continuous-integration](continuous-integration.md) |
+| Checks of the product | [full-night](full-night.md), [sharded-night](sharded-night.md), [farm-limit](farm-limit.md), [thousand-machine-campaign](thousand-machine-campaign.md), [farm-fault-check](farm-fault-check.md), [farm-simulation](farm-simulation.md), [ledger-check](ledger-check.md), [promise-check](promise-check.md), [shards-and-preemption-check](shards-and-preemption-check.md), [diagnosis-and-preemption-check](diagnosis-and-preemption-check.md), [verdict-and-hash-check](verdict-and-hash-check.md), [first-release-check](first-release-check.md), [compatibility-check](compatibility-check.md), [manual-check](manual-check.md), [debugging-trial](debugging-trial.md), [missed-bugs](missed-bugs.md), [published-crates](published-crates.md), [third-party-examples](third-party-examples.md), [continuous-integration](continuous-integration.md) |

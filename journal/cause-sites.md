@@ -73,8 +73,8 @@ With [monitors](monitors.md), each check has its own site, the picture and the r
 the first line. Over about 12 failures per bug, `reused_channel`, `overwritten_cache_slot`, `stale_cache_epoch` and `negative_latency` then each had an ID of their own.
 The other 16 still share one: ten stall an activity, and six break the same rule as another.
 
-Those 16 are no defect of the ID. Ten end in one `Err` of one monitor, up to 60 s after the bug, in a client that does nothing but count progress. The other six end in the same
-assertion as another bug, on values that differ only in their digits. What else the simulator knows of such a run does not identify the bug:
+A repetition on 680f3379, with about 8 failures per bug and 2 of `stale_drain`, gave 13 IDs, and 14 bugs that share one. That is no defect of the ID. Ten end in the `Err` of one of four monitors that only count
+progress. The other four end in the same check of the log as another bug, on values that differ only in their digits. What else the simulator knows of such a run does not identify the bug:
 
 | Candidate | Why not |
 | --- | --- |

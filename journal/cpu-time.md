@@ -85,6 +85,7 @@ The equal figures without load looked like a defect of the model, so the storm w
 
 The model is unchanged. About 14 s of each stall is the viewers' idle timeout and backoff, which also spreads their return over seconds. By the default costs, a handshake's signature and key exchange take 0.1 ms, so 300 need 32 ms, and no
 task waits for a whole tick. The difference appears once the storm is large enough for one core. The default cost of a poll is that of an empty one, so a relay's own work needs a cost from a profile.
+[A later measurement](missed-bugs.md#a-reconnect-storm) has several seeds, and checks each cost.
 
 ## A slow host
 

@@ -104,11 +104,15 @@ pub fn run_examples(arguments: &Arguments, deletes_builds: bool) -> Result<()> {
     })
 }
 
-/// Compiling takes far longer than the runs, so nothing is optimized.
+/// Compiling takes far longer than the runs, so the published crates are not optimized.
 pub fn run_published_crates(feature: &str, arguments: &Arguments) -> Result<()> {
     let cli_path = cargo::build_cli()?.with_file_name("relaysim");
     let runner = Runner { cli_path: &cli_path, target_directory: get_target_directory().join("published-crates") };
     let mut command = runner.create_campaign_command("published-crates", &arguments.seeds);
+    if feature == "extended" {
+        // The frames of an unoptimized TCP send overflow the stack of a coroutine of may.
+        command.arg("--config=profile.relaysim.package.relaysim-core.opt-level=1");
+    }
     run_command(cargo::minimize_build_time(&mut command, 0).args(["--features", feature]))
 }
 
