@@ -52,8 +52,8 @@ or a deletion lowers. A host's bitmap is a negative cache per kind of request, s
 
 ## Open work
 
-- With 12,000 hosts, a send still misses the cache for the sender's interface and mapping (4% of the time), and for the receiver's interface (2%). The executor knows
-  the next hosts' turns, and could prefetch the first two.
+- With 12,000 hosts, a send still misses the cache for the receiver's address and interface (3% of the time), and for the sender's mapping. The
+  [sender's interface](process-prefetch.md#the-records-of-woken-hosts) is prefetched.
 - Of these cases, `benchmarks/` has only the first.
 - A send of 200 bytes is about 520 instructions, and a delivery 380. No part is above 45, apart from the payload's copy and hash. A cache per pair of hosts
   would save about 35 and add a cold line.

@@ -50,6 +50,21 @@ By itself, in one executable with and without a `ret` at the start of `prefetch_
 
 The change of the object prefetcher was within the noise. [production-cliffs.md](production-cliffs.md) has the final figures.
 
+## The records of woken hosts
+
+A later profile had two more kinds of misses. Only the first line of each hot thread-local was prefetched, and the generator of `select!` is in the second line of tokio's context: 4.7% of the samples. The
+simulator's own records of a host missed one after another: its hash chain, its interface, its run queue and its incarnation, 9% in all. With many hosts, each is now prefetched for all timers, packets or wakes of an instant.
+
+| ns per delivery, thin LTO, in alternating slices on a busy machine | Case | Before, after |
+| --- | --- | --- |
+| All lines of a small thread-local | 12,000 viewers with logs, spans and metrics | 1,813, 1,786 |
+| The records | The same | 1,631, 1,550; 1,315, 1,235 |
+| | Without those | 664, 607; 611, 537 |
+| | With gateways and access links | 839, 773; 923, 851 |
+
+Two further changes are in 38e77159, and were reverted. Loading the TLB with the pages of all woken processes together reduced this prefetch from 7% of the profile to 5%, but that of the tasks rose from 3.6%
+to 6%: the two stalls had overlapped. Skipping the lines of a large object that are zero in every sample gave 0.99 to 1.03x.
+
 ## Wrong guesses
 
 - A prefetch was expected to be free. One that misses the TLB retires only after the walk of the page table, which is slow under nested paging. Two thirds of the new prefetch's time is one such instruction.
@@ -58,5 +73,5 @@ The change of the object prefetcher was within the noise. [production-cliffs.md]
 
 ## Open work
 
-- The relay's own hash tables are 14% of the case, and the sender's interface and route 4%.
+- The relay's own hash tables are 18% of the case, and the receiver's address and interface 3%.
 - The thread-locals and statics of a process could share a page, which would save two of its misses of the TLB.

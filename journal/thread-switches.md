@@ -92,6 +92,29 @@ so other hosts changed those of its later threads. No hash of the cases showed i
 **Not built.** Waking the latest reader instead of the oldest would keep one stack warm, but Linux wakes the oldest. Skipping the resumption of a reader whose datagram another has taken would save two of five
 resumptions with many readers. It must not lose a timeout that expires while the task is parked or waits for a CPU. Postponing that wake instead would hide the races between readers.
 
+## A fourth round: returns and the next waiter
+
+The processor predicts returns from a stack of its own, which a switch of stacks invalidates. A wait on a futex returned through six frames on the thread's side and four on the executor's. The switch, the
+dispatch of the system call and the resumption are now inlined, which leaves three and two. What precedes and follows the switch is outlined, so those frames end before it.
+
+A channel wakes its oldest waiter, whose poll follows too soon for a prefetch. Each thread that starts to wait on a futex is now linked to the previous one of its process, so a wake prefetches the next
+waiter, with its entry in the table of futexes. The comparison of the workspace's small thread-locals at each switch uses a list of words instead of the symbols.
+
+| ns per delivery, thin LTO, in alternating slices on a busy machine | First round: before, after | Second round |
+| --- | --- | --- |
+| A channel to 16 threads | 2,094, 1,616 | 2,685, 2,308 |
+| A channel to one thread | 1,025, 976 | 925, 898 |
+| A thread per session | 1,437, 1,365 | 1,356, 1,287 |
+| 64 readers | 1,236, 1,285 | 1,295, 1,243 |
+
+Switching off only the prefetch of the next waiter cost the first row 1.00, 1.04 and 1.09x in three rounds. The other parts were not timed separately.
+
+| Attempt on the first row | Gain |
+| --- | --- |
+| Loading the TLB for the third next waiters, sixteen at a time. The stall at the stack's page fell from 9% of the profile to 5% | 1.00 to 1.02x |
+| 16 or 36 lines of the stack instead of 24 | None |
+| Eight lines below the waiting frame instead of four, for a stall at a load in that area (38e77159) | None, and the stall stayed |
+
 [production-cliffs.md](production-cliffs.md) has the final figures.
 
 ## Open work
