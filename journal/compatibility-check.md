@@ -20,7 +20,7 @@ verdict per seed. "Today's build" is the same program with today's library. All 
 
 ## Results
 
-The script ran 404 commands and 61 comparisons of verdicts, last at b940b8f7. Nothing was lost.
+The script ran 404 commands and 61 comparisons of verdicts, at b940b8f7 and again at 76ed2925, with equal results. Nothing was lost.
 
 | Artifact | Command | eed4887 | 361c2d8 | 7153d485 |
 | --- | --- | --- | --- | --- |

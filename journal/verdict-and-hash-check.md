@@ -29,6 +29,10 @@ function, so that every shard count has the same ones. Two executions were equal
 | Statuses | One cause that needs a restart in some builds and a pause in others, or is fixed | 17 campaigns | **A false regression range, and a false `resolved`** |
 | The wide search | 0 to 12 of 400 faults are needed, on a farm of 56 jobs | 6 searches | Exactly those remain |
 | `trace` | Each `--type`, and `--host` with `--since`, must select the entries of the whole trace | 80 selections | **Empty for `preemption`** |
+| Mismatches | A runner executes another build for half of the runs, locally and on one of a farm's two workers | 4 campaigns | `nondeterminism`, with bundles whose replay exits with 3 |
+
+The locks, inspections, mesh, forks and timestamps ran again with new seeds in a profile-guided build, and at 457e6bfc together with the end prediction and both tests of verdicts.
+That found nothing new.
 
 ## Findings
 
