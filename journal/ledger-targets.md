@@ -35,6 +35,9 @@ The CLI's user and system time per seed in ms, for `relay-chain` with 40 s and 1
 | Before | 0.45, 0.63, 0.78 | 0.46, 0.52, 0.53 | 0.49, 0.51, 0.54 |
 | With the first three changes | 0.43, 0.44, 0.48 | 0.32, 0.32, 0.34 | 0.38, 0.41, 0.43 |
 | With fewer threads too | | 0.28, 0.29, 0.31 | 0.39, one run |
+| With all five | Not measured | 0.22, 0.22, 0.23 | 0.32, one run |
+
+The last row is from another such machine, with 4,800 and 14,000 seeds, on which the runs themselves took up to 20% less time. So it overstates the gain of the last change.
 
 With one job, 0.15 ms is the digest of the build, which takes 1% of the wall time, and subtracting the start makes short campaigns noisy. With 32 jobs, every core is busy, and the system time alone is 0.16 ms.
 
@@ -76,7 +79,7 @@ use four processes, so all their earlier figures include such mismatches. A pass
 ## Result
 
 Quiet, with `--verify 5%` and diagnosis on. The generator's workers run no diagnosis, so its jobs fail. The runs with 1,000 workers mostly had 16 cores for each database, at the same time.
-The table precedes the changes for late results.
+Except for the two rows of the corrected generator, the table precedes the changes for late results.
 
 | Workload | SQLite | PostgreSQL 15 | Required; goal |
 | --- | --- | --- | --- |
@@ -84,6 +87,8 @@ The table precedes the changes for late results.
 | Their busy share | 95 to 96% | 95 to 96% | 95%: met |
 | 10,000 workers, the last 15 of 25 s, with the generator's mismatches | 212,000, 231,000 | 239,000, 243,000 | 100,000: met; 500,000 |
 | The same, from the start | 132,000, 168,000 | 153,000, 162,000 | |
+| With the corrected generator, the last 15 s | 172,000 | 182,000 | 100,000: met |
+| The same, from the start | 117,000 | 110,000 | |
 | Bytes per pass of a local campaign: 6,400; 10,000 seeds | 91; 71 | Not measured | 100: met from 5,500 seeds; 40 |
 | Page; history; `attach`, for 10^8 passes | 0.04; 0.01; 0.07 s | 0.07; 0.03; 0.13 s | 1 s: met |
 | `prune --drop-passes` for those | 4.8 s | 0.5 s, and 27 s in the background | 10 s: met |
@@ -93,11 +98,13 @@ The table precedes the changes for late results.
 | Every seed fails, verdicts/s in the last 10 of 15 s | 2,800, 2,800, 3,100 | 2,000, 2,100, 2,200 | 1,000: met |
 | One of 4 real workers is killed with 300 seeds left (busy): the last verdict; the end | 7 to 8 s; 29 to 30 s | 7 to 8 s; 30 s | A lease duration: met; 5 s |
 
+With 10,000 workers, the generator takes most of the machine, the median exchange reaches 7 s, and 25 s are too short for a steady rate. Why the last runs were slower is unknown: the machine, the generator and the ledger all differ.
+
 SQL inserted the 10^8 passes as 150,000 rows. The page of 36,000 failures took 4.7 s, and 2.7 s once a thread kept its Zstandard context: creating one executes `cpuid`, which leaves the virtual machine.
 
 ## Open
 
-- The CLI misses 0.3 ms per seed with 1 and with 32 jobs. A fork server that takes a whole chain at once would save the context switch per seed, but each fork would have to report its own wall time.
+- The CLI misses 0.3 ms per seed with 1 job, and narrowly with 32. A fork server that takes a whole chain at once would save the context switch per seed, but each fork would have to report its own wall time.
   A periodic digest of only the loaded part of a build would save 0.9% of a worker with one core.
 - A campaign still waits a lease duration for a lost worker. That is deliberate: a paused worker can hold a failure, and a client that has exited cannot report the mismatch.
 - A page or a report decodes about 13,000 failures per second, so a campaign with over 130,000 exceeds 10 s. Totals per cause would remove that.
