@@ -44,7 +44,24 @@ That found nothing new.
 | A cause is `resolved` although it is present | Its last campaign had `--no-diagnosis`, so nothing showed that the old schedule no longer detects it | Open |
 | A failing seed's markers can be fewer with shards | They differed by one or two, with equal hashes and failures. Presumably those of the failure's own tick | Open |
 
+## Builds with an access history
+
+Profile-guided builds of `srtp-forwarder`, `quic-chain` and `voice-rooms` with [an access history](access-history.md) ran 30 s at full size, with a schedule that fails after
+0.6 to 1.3 million polls. For each program:
+
+| Check | Result |
+| --- | --- |
+| Three seeds, with and without `--runner env` | Equal hashes |
+| `export`, `replay`, `replay --debug` to the end, and `replay` of a shrunk failure | Equal hashes |
+| `shrink` and `explain --causality` | The one fault that matters, and its second |
+| `trace`, `explain` and `tasks` with and without the snapshots of `open` | Equal output |
+
+**A breakpoint can crash such a run.** While the run logs, 5-byte jumps replace the selected instructions. The guard skips a site that already has a breakpoint, but a debugger that stops in that
+period can write one into a jump. In `srtp-forwarder`, six breakpoints at source lines that start inside a jump gave a fatal signal after a stop with all 68 sites patched. After a stop
+with none patched, the same ones were harmless, and the replay matched. This affects one stop in 17 after the first 65,536 polls, and no verdict.
+
 ## Open work
 
 - Before a schedule resolves a cause, recheck it on the last build that had the cause, if no campaign has done so.
 - Find which markers of a failure's tick a sharded run omits, and count the same ones on one shard.
+- End the logging of accesses before a stop for a debugger, and do not resume it.
