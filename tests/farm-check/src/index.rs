@@ -25,6 +25,16 @@ pub(crate) struct Message<'a> {
     copies: Vec<&'a Exchange>,
 }
 
+impl Message<'_> {
+    /// Returns whether it can have got a lease that no response has, because that had expired before any was sent.
+    pub fn can_have_unknown_lease(&self) -> bool {
+        let mut responses = self.copies.iter().flat_map(|call| &call.response);
+        self.commit_index.is_none()
+            || (self.copies.iter().any(|call| call.response.is_none())
+                && responses.all(|response| response.body.leases.is_empty()))
+    }
+}
+
 /// A lease in a response. The responses to the copies of a request can repeat it.
 #[derive(Clone, Copy)]
 pub(crate) struct Grant<'a> {

@@ -227,6 +227,23 @@ fn hang_after_the_end_of_a_campaign_is_audited() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN BUG unnamed-abandoned-seed:")]
+fn finished_campaign_names_its_abandoned_seed_after_an_overlapping_one_is_cancelled() {
+    let fixture = Fixture::new(LONG_LEASES);
+    let campaign = fixture.submit_seeds("7..9");
+    let error = AttemptError::UsageError("the test has no client".into());
+    fixture.send_result("a", fixture.acquire_leases("a", 1)[0].id, TaskResult::Undecided(Vec::new(), Some(error)));
+    fixture.pass_available_seeds("a");
+    assert_eq!(fixture.read_state(&campaign), "incomplete");
+    fixture.cancel_campaign(&fixture.submit_seeds("0..20"));
+    let status = fixture.read_status(&campaign);
+    assert!(
+        status.is_active() || status.abandoned_seeds.len() == 1,
+        "KNOWN BUG unnamed-abandoned-seed: seed 7 is not named"
+    );
+}
+
+#[test]
 fn late_hang_of_a_decided_seed_is_no_unconfirmed_failure() {
     let fixture = Fixture::new(EXPIRED_LEASES);
     let campaign = fixture.submit_seeds("7");

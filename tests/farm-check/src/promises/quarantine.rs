@@ -215,8 +215,8 @@ fn find_failure_streak(
     record.failed_attempts.get(QUARANTINE_SEED_COUNT - 1)?;
     let result_set = index.get_result_set(campaign.result_set_id);
     let own_messages = index.messages.iter().filter(|message| *message.body.worker.name == *worker);
-    // A process can have died with a lease that the history lacks. Its seed has then failed under this name already.
-    let lost_messages = own_messages.clone().filter(|message| message.commit_index.is_none()).collect_vec();
+    // A process can have lost a lease that the history lacks. Its seed has then failed under this name already.
+    let lost_messages = own_messages.clone().filter(|message| message.can_have_unknown_lease()).collect_vec();
     let mut completing_messages = own_messages
         .filter(|message| message.body.reports.iter().any(|report| report.batch.0.len() + report.executions.len() > 0));
     let first_execution_index = completing_messages.next().map_or(usize::MAX, |message| message.send_index);

@@ -385,6 +385,12 @@ const VALID_EDITS: &[Corruption] = &[
         show_conflict(evidence, PASSING_SEED);
     }),
     (Quarantine, |evidence| append_attempts(evidence, 9, create_error())),
+    // The lease of an unanswered request can expire before the response to its repetition.
+    (Quarantine, |evidence| {
+        append_exchange(evidence, WORKER).response = None;
+        append_exchange(evidence, WORKER).request.body.sequence -= 1;
+        append_attempts(evidence, 10, create_error());
+    }),
     (Quarantine, |evidence| {
         append_rerun(evidence, |_| {});
         append_retries(evidence, WORKER);
