@@ -75,11 +75,18 @@ reproduced them on a later build that printed its history, so each cause was rea
 | `Mismatch` | 17798, 75650 | The checker | Two late hangs had equally many events and different hashes. Each alone can be a prefix of the verdict, and the checker compared them only with that | Such a pair is a cause |
 | `WorkerName` | 90196 | The checker | A dead process's request was committed after its successor had exited | An exit counts until the later of the two responses |
 
-With the fixes, all six schedules and 1,000 new seeds pass.
+With the fixes, all six schedules and 1,000 new seeds pass. That build then ran the seeds 100000..200000 in 32 s on 880 workers, and 99,998 passed.
+
+| Failure | Seed | Wrong | Cause | Result |
+| --- | --- | --- | --- | --- |
+| `Completeness` | 154727 | The farm | A campaign gave new attempts to the abandoned seeds of a finished one, and stopped at once at its `--max-failures`. The finished one no longer named them. On a real farm it is still `incomplete`, and exits with 4 | Open, with the test `unnamed-abandoned-seed` |
+| `Quarantine`, late | 151552 | The checker | Three leases of an unanswered request expired before the response to its repetition. A seed counts once per worker, so the streak took 11 seeds | Such a request can have unknown leases. The schedule passes |
 
 ## Open
 
 - No single build has passed 100,000 seeds.
+- `unnamed-abandoned-seed`: `start_campaign` could make the finished campaigns of those seeds active again, as `reopen_seed` does. It would then have to reset their
+  counts of timeouts, and a local one would stay active without a worker.
 - The repeated report of an overruled hang still costs an execution, and a mismatch with it could name its deleted bundle. No seed has shown that.
 - [The independent check](ledger-check.md) added runs on several cores and two result sets of one spec, and tightened the checker. It lists what remains.
 - The simulation has no SQL, clients, pruning or run timeouts, and no comparison between result sets or with one shard.

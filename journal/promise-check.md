@@ -44,12 +44,20 @@ All ran on one machine at a load average of 45 to 90, with diagnosis on, leases 
 | 1,000 of the generator | SQLite | A worker process and the coordinator killed, paused and cut off | 1,010,000 | | 0; 15 | 69,631 | 8 s | 0 |
 | The same | The stack | Those; the primary killed, paused and cut off; a standby and all members killed | 2,016,000 | | 0; 16 | 435,621 | 48 s | 0 |
 
-**These are not the farm's peak.** The machine limited the generator to 13,000 verdicts/s on SQLite. Its workers cannot plan, so each of their diagnoses failed after five attempts, as documented.
+The machine limited those runs of the generator to 13,000 verdicts/s on SQLite. **The repetition after the last fixes** had a quieter machine:
+
+| Commit | Workers | Ledger | Faults | Verdicts | Trial results | Diagnoses complete; their jobs' leases | Rejected results | Longest stall | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 7f55727f | 1,000 of the generator, **at about 50,000 verdicts/s** during the first four faults | SQLite | A worker process and the coordinator killed, paused and cut off | 8,048,000 | | 0; 53 | 52,846 | 8 s | 0 |
+| 5db53c88 | 4 real ones, `relay-chain`, two builds, shards | SQLite | Planner and coordinator killed, paused and cut off; a worker killed; a full disk; prunes | 11,200 | 1,014 | 2; 6 | 11 | 8 s | 0 |
+| 5db53c88 | The same | The stack | Planner, coordinator and primary killed, paused and cut off | 13,800 | 1,008 | 2; 6 | 295 | 26 s | 0 |
+
+The check of the 8 million verdicts took 371 s. The generator's workers cannot plan, so each of their diagnoses failed after five attempts, as documented.
 Only [the run on real machines](farm-limit.md) has both the peak and real diagnoses.
 
 ## Findings
 
-These runs broke no promise about verdicts or saved data. [The simulation](farm-simulation.md#100000-seeds-of-one-build) found two further defects.
+These runs broke no promise about verdicts or saved data. [The simulation](farm-simulation.md#100000-seeds-of-one-build) found three further defects.
 
 | Finding | Cost | Result |
 | --- | --- | --- |
@@ -91,7 +99,7 @@ Most tests of the stack stop the farm before their faults.
 
 ## Open work
 
-- Let the load generator plan diagnoses, and run `run-peak-load.sh` on SQLite on an idle machine.
+- Let the load generator plan diagnoses.
 - Link each list to its diagnosis, and cancel it when the job's lease ends. A planner must then treat a cancelled list as an error.
 - Keep a machine that is quarantined for mismatches from trials, or run a sample of each recheck twice.
 - Give the updates of findings the fencing token of their job.
