@@ -56,6 +56,9 @@ Profile-guided builds of `srtp-forwarder`, `quic-chain` and `voice-rooms` with [
 | `shrink` and `explain --causality` | The one fault that matters, and its second |
 | `trace`, `explain` and `tasks` with and without the snapshots of `open` | Equal output |
 
+`run --pgo` of `srtp-forwarder` with 100 s selected 64 sites in its second training run, and that build gave the same three hashes. With 30 s and 1.6 million polls, that run selected
+none, so the build had no history. The reason was not determined; it costs only speed.
+
 **A breakpoint can crash such a run.** While the run logs, 5-byte jumps replace the selected instructions. The guard skips a site that already has a breakpoint, but a debugger that stops in that
 period can write one into a jump. In `srtp-forwarder`, six breakpoints at source lines that start inside a jump gave a fatal signal after a stop with all 68 sites patched. After a stop
 with none patched, the same ones were harmless, and the replay matched. This affects one stop in 17 after the first 65,536 polls, and no verdict.
