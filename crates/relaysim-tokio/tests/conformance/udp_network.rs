@@ -80,7 +80,7 @@ fn some_seeds_mark_capable_datagrams_in_a_half_full_queue() {
 #[test]
 fn seeds_vary_offload_unless_the_test_sets_it() {
     let count_probes = async || {
-        let socket = net::UdpSocket::new(false).unwrap();
+        let socket = net::UdpSocket::bind(([0; 4], 0).into()).unwrap();
         [SocketOption::SegmentSize, SocketOption::ReceiveOffload]
             .map(|option| (0..40).filter(|_| socket.probe_offload(option)).count())
     };
@@ -91,4 +91,26 @@ fn seeds_vary_offload_unless_the_test_sets_it() {
             [expected].into()
         );
     }
+}
+
+/// quinn-udp 0.5 enables receive offload on its socket, and then sizes its buffer by a probe of an unbound socket.
+#[test]
+fn unbound_probe_agrees_with_the_preceding_bound_socket() {
+    let count_offloaded_sockets = async || {
+        let has_offload = |_: &u32| {
+            let sockets = [net::UdpSocket::bind(([0; 4], 0).into()), net::UdpSocket::new(true)];
+            let [is_enabled, is_detected] =
+                sockets.map(|socket| socket.unwrap().probe_offload(SocketOption::ReceiveOffload));
+            assert_eq!(is_enabled, is_detected);
+            is_enabled
+        };
+        (0..40).filter(has_offload).count()
+    };
+    let socket_counts = collect_results(|sim| {
+        for index in 0..50 {
+            sim.add_host(format!("idle-{index}"), pending::<std::io::Result<()>>);
+        }
+        count_offloaded_sockets()
+    });
+    assert_eq!(socket_counts, [0, 1].into());
 }

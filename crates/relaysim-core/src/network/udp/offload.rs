@@ -19,6 +19,8 @@ pub(super) struct OffloadPolicy {
     is_available: Option<bool>,
     /// How many more sockets get receive offload otherwise.
     remaining_socket_count: u32,
+    /// Whether the last bound socket that probed for receive offload got it.
+    has_last_socket_offload: bool,
 }
 
 /// Returns how many datagrams at the front of `queue` one read combines: one flow, and one length but for the last.
@@ -61,15 +63,19 @@ impl HostTable {
 
 impl UdpTable {
     pub(crate) fn probe_offload(&self, hosts: &mut HostTable, socket: SocketId, option: SocketOption) -> bool {
-        let host = self.socket(socket).host;
+        let (host, is_bound) = (self.socket(socket).host, self.socket(socket).local_port != 0);
         let policy = &mut hosts.get_host_mut(host).udp.offload;
         match policy.is_available {
             Some(is_available) => is_available,
-            None if option == SocketOption::ReceiveOffload => policy
-                .remaining_socket_count
-                .checked_sub(1)
-                .inspect(|&count| policy.remaining_socket_count = count)
-                .is_some(),
+            None if option == SocketOption::ReceiveOffload => {
+                // quinn-udp 0.5 enables the option on its socket, and then sizes its buffer by a probe of an unbound
+                // socket. If only that probe failed, every combined datagram would be truncated.
+                if is_bound {
+                    policy.has_last_socket_offload = policy.remaining_socket_count > 0;
+                    policy.remaining_socket_count = policy.remaining_socket_count.saturating_sub(1);
+                }
+                policy.has_last_socket_offload
+            }
             None => hosts.draw_offload(host, "udp/gso"),
         }
     }
