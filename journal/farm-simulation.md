@@ -82,6 +82,9 @@ With the fixes, all six schedules and 1,000 new seeds pass. That build then ran 
 | `Completeness` | 154727 | The farm | A campaign gave new attempts to the abandoned seeds of a finished one, and stopped at once at its `--max-failures`. The finished one no longer named them. On a real farm it is still `incomplete`, and exits with 4 | Open, with the test `unnamed-abandoned-seed` |
 | `Quarantine`, late | 151552 | The checker | Three leases of an unanswered request expired before the response to its repetition. A seed counts once per worker, so the streak took 11 seeds | Such a request can have unknown leases. The schedule passes |
 
+A review by a model that had not written them found that all three corrections of the checker accepted more than the legal behaviour. They are now narrower: an unknown lease needs half a lease duration before the
+first response, a request is also compared with the last one that was answered before it, and two hangs must be of one result set. These three conditions have no corrupted record yet.
+
 ## Open
 
 - No single build has passed 100,000 seeds.

@@ -27,11 +27,14 @@ pub(crate) struct Message<'a> {
 
 impl Message<'_> {
     /// Returns whether it can have got a lease that no response has, because that had expired before any was sent.
-    pub fn can_have_unknown_lease(&self) -> bool {
-        let mut responses = self.copies.iter().flat_map(|call| &call.response);
+    pub fn can_have_unknown_lease(&self, timeline: &Timeline) -> bool {
+        let send_time_ms = timeline.get_time_ms(self.send_index);
         self.commit_index.is_none()
             || (self.copies.iter().any(|call| call.response.is_none())
-                && responses.all(|response| response.body.leases.is_empty()))
+                && self.copies.iter().flat_map(|call| &call.response).all(|response| {
+                    let min_interval_ms = response.body.lease_duration.as_millis() as u64 / 2;
+                    response.body.leases.is_empty() && response.time_ms >= send_time_ms + min_interval_ms
+                }))
     }
 }
 

@@ -298,7 +298,7 @@ mod tests {
 
         assert_eq!(find_locations(&missing_path), [None, None]);
         let locations = find_locations(&build_path);
-        assert!(locations.iter().all(|location| location.as_ref().unwrap().contains("src/backtrace.rs:")));
+        assert!(locations.iter().all(|location| location.as_ref().unwrap().contains("src/backtrace/mod.rs:")));
         assert_ne!(locations[0], locations[1]);
         assert_eq!(find_locations(&missing_path), locations);
     }

@@ -65,7 +65,14 @@ pub(super) fn check_worker_names(index: &Index, violations: &mut Violations) {
     });
     let exchanges = exchanges.sorted_by_key(|(request, _)| request.index);
     for (worker, exchanges) in exchanges.into_group_map_by(|(request, _)| request.body.worker.name) {
-        for ((earlier, earlier_response), (later, response)) in exchanges.into_iter().tuple_windows() {
+        // A request is compared with the preceding one, and with the last that was answered before it was sent.
+        let pairs = (1..exchanges.len()).flat_map(|later_index| {
+            let (earlier_exchanges, later) = (&exchanges[..later_index], exchanges[later_index]);
+            let answered_index = earlier_exchanges.iter().rposition(|(_, response)| response.index < later.0.index);
+            let indices = [later_index - 1].into_iter().chain(answered_index).dedup();
+            indices.map(move |earlier_index| (earlier_exchanges[earlier_index], later))
+        });
+        for ((earlier, earlier_response), (later, response)) in pairs {
             let session_ids = [earlier, later].map(|request| request.body.worker.session_id);
             // The stored heartbeat of an idle worker can be half a lease duration old.
             let min_interval_ms = response.body.lease_duration.as_millis() as u64 / 2;

@@ -22,17 +22,17 @@ pub(super) fn check_mismatches(index: &Index, campaign: &Campaign, violations: &
             continue;
         };
         let results = spec_sets.iter().flat_map(|result_set| result_set.get_results(verdict.seed..=verdict.seed));
-        let hangs = results
-            .clone()
-            .filter_map(SeedResult::get_outcome)
-            .map(|outcome| &outcome.summary)
-            .filter(|summary| summary.is_hang());
         let causes =
             results.filter(|result| is_contradiction(verdict, result) || has_failed_prefix_check(result)).collect_vec();
         // Two hangs after equally many events cannot both be prefixes of the verdict.
         let has_cause = !causes.is_empty()
-            || hangs.tuple_combinations().any(|(first, second)| {
-                first.event_count == second.event_count && first.trace_hash != second.trace_hash
+            || spec_sets.iter().any(|result_set| {
+                let outcomes =
+                    result_set.get_results(verdict.seed..=verdict.seed).iter().filter_map(SeedResult::get_outcome);
+                let hangs = outcomes.map(|outcome| &outcome.summary).filter(|summary| summary.is_hang());
+                hangs.tuple_combinations().any(|(first, second)| {
+                    first.event_count == second.event_count && first.trace_hash != second.trace_hash
+                })
             });
         // A failure without a bundle is named in preference to a pass with one.
         let is_failure =

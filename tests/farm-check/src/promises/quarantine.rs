@@ -216,7 +216,8 @@ fn find_failure_streak(
     let result_set = index.get_result_set(campaign.result_set_id);
     let own_messages = index.messages.iter().filter(|message| *message.body.worker.name == *worker);
     // A process can have lost a lease that the history lacks. Its seed has then failed under this name already.
-    let lost_messages = own_messages.clone().filter(|message| message.can_have_unknown_lease()).collect_vec();
+    let lost_messages =
+        own_messages.clone().filter(|message| message.can_have_unknown_lease(&index.timeline)).collect_vec();
     let mut completing_messages = own_messages
         .filter(|message| message.body.reports.iter().any(|report| report.batch.0.len() + report.executions.len() > 0));
     let first_execution_index = completing_messages.next().map_or(usize::MAX, |message| message.send_index);
