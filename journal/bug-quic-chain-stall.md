@@ -29,4 +29,5 @@ evidence, because the fix changes the run.
 
 **Wrong guesses.** A lost wake after a preemption, quinn's loss recovery, and a race between `publish_object` and `subscribe_to_track`.
 
-**Open.** The 250 seeds of 600 s were not repeated, so only seed 78 is traced to this cause.
+**Open.** Only seed 78 is traced to this cause. After the fix, 52 full-size seeds from 7000 ran for 600 s with fast cryptography, and all passed. At the earlier rate
+of 5.6%, that has a probability of 5%. The effect of the fix on the run time was not measured.

@@ -128,6 +128,7 @@ from the disk. Each of the 36 takes about 85 CPU-seconds, mostly in `curl`, `etc
 | 03162784: the serial groups start earlier, and there are 42 slots instead of 32 | 19 min 29 s | 532 | 38 GB |
 | c06500ad, with 32 slots and 1,931 tests. All jobs passed. Other builds and a diagnosis ran beside it | 21 min 39 s | 518 | 39 GB |
 | 5db53c88, with 1,968 tests, of which one named a moved file. Other work ran beside its first half | 22 min 8 s | 541 | 29 GB without temporary files |
+| 5a1e5668, with 1,970 tests. All jobs passed. Two builds and two campaigns ran beside it | 22 min 27 s | 537 | 29 GB without temporary files |
 
 No core was idle for 14 minutes. The rest was the groups `cargo` and `delegation`, whose builds run in sequence and had started late, because waiting tests held the slots.
 More slots were a wrong guess, and were reverted. The lint job explains only 13 of the 90 further CPU-minutes.
